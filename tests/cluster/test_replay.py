@@ -5,6 +5,7 @@ import json
 import os
 import socket
 import stat
+import threading
 from dataclasses import replace
 
 import numpy as np
@@ -121,6 +122,28 @@ async def test_every_kind_of_event_is_played_and_no_promise_breaks(tmp_path):
     again = hivewise("lab", "replay", tmp_path / "world", "--out", run)
     assert (again.returncode, "holds a run" in again.stderr) == (2, True)
     assert rows(run / "events.csv") == events
+
+
+async def test_a_write_that_waits_for_the_disk_holds_up_no_event(tmp_path, monkeypatch):
+    small_world(tmp_path / "world", devices=4, fog=2)
+    loop, went_on = asyncio.get_running_loop(), []
+
+    def waiting(write):
+        def once_the_director_has_run(*arguments):
+            has_run = threading.Event()
+            loop.call_soon_threadsafe(has_run.set)
+            went_on.append(has_run.wait(10))
+            return write(*arguments)
+
+        return once_the_director_has_run
+
+    async with Cluster(tmp_path / "world", tmp_path / "run") as cluster:
+        for owner, name in (cluster.site, "hand_revocations"), (cluster._log, "nodes"):
+            monkeypatch.setattr(owner, name, waiting(getattr(owner, name)))
+        await cluster.apply("wipe", ["phone-1"])
+        pids = {row["device"]: int(row["pid"]) for row in rows(tmp_path / "run" / "nodes.csv")}
+        assert pids["phone-1"] == cluster.fleet.children["phone-1"].pid
+    assert went_on == [True, True]
 
 
 def peer_with_a_small_buffer(host):

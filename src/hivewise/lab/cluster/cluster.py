@@ -3,7 +3,7 @@
 import asyncio
 import signal
 import time
-from collections.abc import Collection, Coroutine, Iterable, Sequence
+from collections.abc import Collection, Coroutine, Iterable, Iterator, Sequence
 from contextlib import AsyncExitStack, suppress
 from functools import partial
 from pathlib import Path
@@ -51,6 +51,9 @@ class Cluster:
         self._stack = AsyncExitStack()
         self._tasks: set[asyncio.Task[None]] = set()
         self._under_way: dict[str, asyncio.Task[None]] = {}
+        self._writing = asyncio.Lock()
+        """A write can wait seconds for a disk that the nodes keep busy, so a thread makes it."""
+        self._listed: dict[str, int] | None = None
         self._started = time.time()
 
     async def __aenter__(self) -> Self:
@@ -270,7 +273,7 @@ class Cluster:
             site.configure(node, founding=True)
         self._started = time.time()
         await asyncio.gather(*map(self.fleet.start, present))
-        self._write_nodes()
+        await self._write_nodes()
         await self.fleet.wait_for(founder, "up", until)
         for node in founder:
             site.configure(node)  # the network will not be new when it starts again
@@ -321,10 +324,13 @@ class Cluster:
         for name in names:
             self._under_way[name] = self._spawn(self._launch(self.nodes[name], action))
         await asyncio.gather(*(self._under_way[name] for name in names))
-        self._write_nodes()
         if action == "wipe":  # so that the keepers drop what the old keys deposited
-            for hub in self.site.hand_revocations([self.nodes[name] for name in names]):
+            wiped = [self.nodes[name] for name in names]
+            async with self._writing:
+                hubs = await asyncio.to_thread(self.site.hand_revocations, wiped)
+            for hub in hubs:
                 self._spawn(self._reload(hub))
+        await self._write_nodes()
 
     async def _reload(self, node: Node) -> None:
         """A node that is not running reads its files when it next starts."""
@@ -361,22 +367,18 @@ class Cluster:
         task.add_done_callback(self._tasks.discard)
         return task
 
-    def _write_nodes(self) -> None:
-        pids = {name: child.pid for name, child in self.fleet.children.items()}
+    async def _write_nodes(self) -> None:
+        async with self._writing:
+            pids = {name: child.pid for name, child in self.fleet.children.items()}
+            if pids != self._listed:  # one write serves all the starts that waited for the last
+                await asyncio.to_thread(self._log.nodes, self._rows(pids))
+                self._listed = pids
+
+    def _rows(self, pids: dict[str, int]) -> Iterator[NodeRow]:
         leases = leases_s(self.world.devices, self.site.plan.deposit_s)
-        self._log.nodes(
-            NodeRow(
-                n.name,
-                n.kind,
-                pids.get(n.name),
-                n.peer,
-                n.api,
-                n.token,
-                str(n.config),
-                leases[n.number],
-            )
-            for n in self.nodes.values()
-        )
+        for n in self.nodes.values():
+            pid, lease_s = pids.get(n.name), leases[n.number]
+            yield NodeRow(n.name, n.kind, pid, n.peer, n.api, n.token, str(n.config), lease_s)
 
     def _write_info(self) -> None:
         self.begin()

@@ -3,7 +3,7 @@
 import asyncio
 import shutil
 from collections.abc import Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from datetime import date
 from functools import cached_property, partial
@@ -188,8 +188,10 @@ class Site:
         hubs = [n for n in self.nodes.values() if n.device.dialable and n.is_enrolled]
         hubs.sort(key=lambda node: (node.number not in self.seeds, node.device.kind != "fog"))
         hubs = [node for node in hubs if node not in but][: len(self.seeds)]
+        revocations = Authority(self.authority).revocations()
         for hub in hubs:
-            write_over(hub.credentials / REVOKED_FILE, Authority(self.authority).revocations())
+            with suppress(FileNotFoundError):  # it is being wiped, and is enrolled with them
+                write_over(hub.credentials / REVOKED_FILE, revocations)
         return hubs
 
     def enrol(self, node: Node) -> None:
