@@ -21,6 +21,7 @@ Among 20 boxes a delay of 0.7 s was enough, and now and then 0.3 s, if the phone
 **What is left.** Longer delays, each way: over 6 s at the phone, over 3 s at its only box, or over 2.5 s if that slow box has restarted.
 The last was 1.5 s until the fix of [bug 2620](2620-a-copy-outlasts-the-grace.md). On 8 seeds, none now misses a label at 2.5 s, and each misses some at 3 s.
 A phone that has no ticket for its only box gets 6 s among a few boxes. With tickets for over nine others it must first hear that box, and gets 2.5 s.
+If it is the box that is slow, such a phone gets under 2 s. In one story among 15 boxes the keepers were told at 9.98 s, and a volunteer vouched until 10.09 s, or 10.77 s when cut off.
 Among over 100 boxes, a slow one with no link passes nothing on, since its nudge would label every zone.
 
 No design helps from 10 s at the phone, or 5 s at its only box. Take a run in which the phone is asleep, and one in which it learns a better answer as that delay begins.
