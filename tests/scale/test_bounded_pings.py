@@ -48,3 +48,20 @@ def pings_to_the_absent(boxes, monkeypatch):
 def test_an_absent_box_is_looked_for_by_no_more_boxes_on_a_longer_list(monkeypatch):
     few, many = pings_to_the_absent(48, monkeypatch), pings_to_the_absent(96, monkeypatch)
     assert min(many) > 0 and all(b <= 1.3 * a for a, b in zip(few, many, strict=True))
+
+
+def test_the_directory_is_searched_for_seeds_only_when_a_seeds_record_changes():
+    story = Story(Peer, links="none")
+    _, seed, other = [story.fog(f"f{n}", start=False) for n in range(3)]
+    story.start("f0")
+    directory = story.devices["f0"].router.role.mesh.directory
+    seats, seeds = directory.seating.seat_of, {seed.address}
+
+    def found_after(box, version, address):
+        directory.learn([Member(seats[box.name], 0, box.name, version, address, 1, b"")])
+        return directory.seats_at(seeds)
+
+    assert directory.seats_at(seeds) == {}
+    assert (found := found_after(seed, 1, seed.address)) == {seed.address: seats["f1"]}
+    assert found_after(other, 1, other.address) is found
+    assert found_after(seed, 2, ("10.9.9.9", 7400)) == {}

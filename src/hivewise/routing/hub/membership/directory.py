@@ -12,6 +12,7 @@ from typing import Final
 
 from msgspec.structs import replace
 
+from hivewise.links.wire import PAIR, Address, halves
 from hivewise.pki.hublist import SERVED_DAYS
 from hivewise.routing import greetings as m
 from hivewise.routing.interface import Host
@@ -61,6 +62,8 @@ class Directory:
         self.on_change: Callable[[m.Member | None, m.Member], None] = lambda old, new: None
         self._digests = [0] * (m.SEATS // _ROW_SEATS)
         self._sync_at = self._asked_at = -inf
+        self._sought: set[Address] | None = None
+        self._found: dict[Address, int] = {}
         self._keep(own)
         self.learn(others)
 
@@ -76,6 +79,16 @@ class Directory:
     def quorate(self) -> bool:
         listed = self.seating.listed
         return 4 * (self.known & listed).bit_count() > listed.bit_count()
+
+    def seats_at(self, addresses: set[Address]) -> dict[Address, int]:
+        """In a city some record is always changing, so it looks again only if one of theirs has."""
+        if addresses != self._sought:
+            self._sought, members = addresses, self.members
+            self._found = {h.address: s for s, h in members.items() if h.address in addresses}
+            for seat, hub in members.items():
+                if PAIR in hub.address[0]:
+                    self._found.update({to: seat for to in halves(hub.address) if to in addresses})
+        return self._found
 
     def adopt_list(self) -> None:
         self.seating = seating = seating_of(self._hubs.current)
@@ -170,4 +183,6 @@ class Directory:
         self._digests[member.seat // _ROW_SEATS] ^= digest
         self._digest ^= digest
         self.known ^= 1 << member.seat
+        if self._sought and not self._sought.isdisjoint([member.address, *halves(member.address)]):
+            self._sought = None
         return member

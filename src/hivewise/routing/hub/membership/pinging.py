@@ -10,7 +10,7 @@ from collections import deque
 from math import inf
 from typing import Final
 
-from hivewise.links.wire import PAIR, Address, halves
+from hivewise.links.wire import Address
 from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.interface import Host
 from hivewise.routing.params import EPOCH_S, HEARTBEAT_S, PING_S, SWEEP_S, SWEPT_SEATS, TRUST_S
@@ -38,8 +38,6 @@ class Pinging:
         self.answered_at = self._lonely_at = self._swept_at = host.agenda.now
         self._next_seat = 0
         self._no_hub_until: dict[Address, float] = {}
-        self._seat_at: dict[Address, int] = {}
-        self._looked_up: tuple[int, set[Address]] = -1, set()
 
     def found_no_hub(self, address: Address) -> None:
         """A seed or a former volunteer may be a mere phone, which every hub would keep calling."""
@@ -123,12 +121,6 @@ class Pinging:
         if met and has_two_thirds(directory.known, directory.seating.lists):
             self._strangers.clear()
         seeds = {*self._seeds, *self._strangers}
-        if (directory.digest, seeds) != self._looked_up:
-            self._looked_up, members = (directory.digest, seeds), directory.members
-            self._seat_at = {h.address: s for s, h in members.items() if h.address in seeds}
-            for seat, hub in members.items():
-                if PAIR in hub.address[0]:
-                    self._seat_at.update({to: seat for to in halves(hub.address) if to in seeds})
-        seats = self._seat_at
+        seats = directory.seats_at(seeds)
         seeds = {to for to in seeds if not with_most or self._may_be_hub(to)}
         return sorted([to for to in seeds if to not in seats or not present >> seats[to] & 1])
