@@ -91,7 +91,7 @@ CLAUSES: dict[str, tuple[type, Without, Size]] = {
     ),
     "sides speak of the same moment": (Sides, Without(step="poll"), {}),
     "a side names only hubs that it has listened to": (
-        Sides, Without("at[-2] + LISTEN_S", "at[-2]"), {},
+        Sides, Without("[-2] + LISTEN_S", "[-2]"), {},
     ),
     "a receipt needs two thirds": (Tables, Without("3 * (one & ~hubs)", "2 * (one & ~hubs)"), TWO),
     "a spell needs over a third": (Tables, Without("3 * (hubs & one)", "4 * (hubs & one)"), TWO),

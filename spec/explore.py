@@ -44,6 +44,11 @@ def explore(model: Model) -> Verdict:
     return Verdict(len(came_from), None)
 
 
+def stays_of(hearing: Any) -> dict[int, list[float]]:
+    """By seat. Where in its rows they happen to lie makes no other state."""
+    return {seat: stays for seat in range(len(hearing._turns)) if (stays := hearing.stays(seat))}
+
+
 def freeze(thing: Any, now: float, horizon_s: float, name: str = "") -> Hashable:
     """A value for it, with times counted from `now`, and forgotten once past the horizon."""
     kind = type(thing)
@@ -55,6 +60,8 @@ def freeze(thing: Any, now: float, horizon_s: float, name: str = "") -> Hashable
         return thing
     if kind in (tuple, list):
         return kind, tuple([freeze(item, now, horizon_s) for item in thing])
-    if kind is not dict:
+    if kind.__name__ == "Hearing":
+        thing = vars(thing) | {"_turns": None, "_turned_at": stays_of(thing)}
+    elif kind is not dict:
         thing = {n: getattr(thing, n) for n in getattr(kind, "__slots__", None) or vars(thing)}
     return kind, tuple([(n, freeze(thing[n], now, horizon_s, str(n))) for n in sorted(thing)])

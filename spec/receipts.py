@@ -5,6 +5,7 @@ from itertools import product
 from math import inf
 from typing import NamedTuple
 
+from spec.explore import stays_of
 from spec.machines import Machine
 from spec.shipped import CLOCK, GRACE_S, RULE, WORD_S, Rule
 
@@ -83,7 +84,7 @@ class Giver(Box):
     def key(self) -> tuple:
         """Of another hub's stays, a receipt depends only on when the latest ended."""
         hearing = self.hearing
-        ends = {seat: stays[-1] for seat, stays in hearing._stays.items()}
+        ends = {seat: stays[-1] for seat, stays in stays_of(hearing).items()}
         hearing.passing(self.now)
         return ends, hearing.most_at, hearing._listened_at, hearing._most_since, hearing._passed
 

@@ -3,6 +3,7 @@
 from itertools import product
 from typing import NamedTuple
 
+from spec.explore import stays_of
 from spec.machines import Machine
 from spec.receipts import Box, still_to_count
 from spec.shipped import GRACE_S, RULE, WORD_S, Rule
@@ -12,7 +13,7 @@ ENTRY, KEEPER = range(2)
 
 class Entry(Box):
     def key(self) -> tuple:
-        stays = self.hearing._stays
+        stays = stays_of(self.hearing)
         return tuple(stays[seat][seat - 2] if seat in stays else None for seat in (ENTRY, KEEPER))
 
     def consents(self) -> bool:

@@ -30,6 +30,7 @@ so it serves sleepers only for `SERVE_S` after that, and never on the word of it
 `spec/` runs this module through every order of faults. journal/receipts.md has the reasons.
 """
 
+from array import array
 from math import inf
 from typing import Final
 
@@ -59,8 +60,8 @@ the stall, but an offer has then had the time for a search on one side of it."""
 LATE_S: Final = 0.6
 """A check-in that is answered so late ends a *silence*. The silences of one grace add up to a gap,
 since an expert beside the asker may have missed the moments between them."""
-_STAYS: Final = 8
-"""The most that are remembered of one hub. Forgetting one can only add a label."""
+_TURNS: Final = 16
+"""The most comings and goings that are remembered of one hub. Forgetting can only add a label."""
 
 
 # A set of hubs is an integer with a bit for each seat. `lists` has the members of every list that
@@ -198,8 +199,10 @@ class Hearing:
         self._late: dict[int, float] = {}
         """When word of a hub last came too late to make it present."""
         self._most_since = self._shut_at = self._seen_at = now
-        self._stays: dict[int, list[float]] = {}
-        """For each seat, when each of its recent stays began and ended. The latest is last."""
+        self._turns: list[int] = []
+        """How often each seat's hub has come or gone. Past `2 * _TURNS` it counts round again."""
+        self._turned_at: list[array[float]] = []
+        """When it did, by the number of the turn and then by seat. Later turns reuse the rows."""
 
     def see(self, now: float, present: int, third_at: float, most_at: float, shut: bool) -> None:
         """The times are when it last heard over a third, none of whom had a newer list, and two
@@ -253,23 +256,28 @@ class Hearing:
         self.spell = Spell(now, -inf)
 
     def _meet(self, present: int, now: float) -> None:
-        """Where hubs are slow, thousands come and go at each tick. So the lists change in place:
-        new objects for each would keep the garbage collector busy, and the hubs slow.
+        """Where hubs are slow, thousands come and go at each tick. An object for each would keep
+        the processor waiting for memory, and so the hubs slow.
         """
-        begun, ended = [now, inf], [now]  # compiled code would make a float for each use of `now`
+        turns, rows = self._turns, self._turned_at
+        turns += [0] * (present.bit_length() - len(turns))
         for seat in seats_in(present ^ self.present):
-            stays = self._stays.setdefault(seat, begun)
-            if stays[-1] < inf:
-                stays += begun
-                del stays[: -2 * _STAYS]
-            elif len(stays) > 2:
-                stays[-1:] = ended
-            elif stays is not begun:  # hubs that first came together share a list until they leave
-                self._stays[seat] = stays[:1] + ended
+            if (turn := turns[seat] % _TURNS) == len(rows):
+                rows.append(array("d"))
+            if seat >= len(row := rows[turn]):
+                row.frombytes(bytes(row.itemsize * (seat + 1 - len(row))))
+            row[seat] = now
+            turns[seat] += 1 if turns[seat] < 2 * _TURNS else 1 - _TURNS
         self.present = present
 
     def stays(self, seat: int) -> list[float]:
-        return self._stays.get(seat) or []
+        """When each of that hub's recent stays began, and when it ended. The latest is last."""
+        turns = self._turns[seat] if 0 <= seat < len(self._turns) else 0
+        first = max(turns + turns % 2 - _TURNS, 0)
+        stays = [self._turned_at[turn % _TURNS][seat] for turn in range(first, turns)]
+        if turns % 2:
+            stays.append(inf)
+        return stays
 
     def _is_excused(self, back_at: float) -> bool:
         return self.stalled_at < back_at <= self._excused_until
@@ -318,7 +326,7 @@ class Hearing:
         since, until = self._passed.get(seat, (inf, inf))
         if since + PASS_S <= now <= until:
             return False
-        left_at = self._stays[seat][-1] if seat in self._stays else -inf
+        left_at = stays[-1] if (stays := self.stays(seat)) else -inf
         return now < max(left_at, self._late.get(seat, -inf) + EPOCH_S) + AWAITED_S + margin_s
 
     def has_most(self, now: float) -> bool:
@@ -329,8 +337,7 @@ class Hearing:
 
     def company(self, now: float) -> int:
         """The hubs that it has listened to for long enough, be they two thirds or not."""
-        stays = self._stays.items()
-        return self.present & sum([1 << s for s, at in stays if now >= at[-2] + LISTEN_S])
+        return sum([1 << s for s in seats_in(self.present) if now >= self.stays(s)[-2] + LISTEN_S])
 
     def may_give_receipt(self, lacking: list[int], now: float) -> bool:
         """Once half of the zone's keepers have the change on disk. The `lacking` ones do not have
