@@ -30,25 +30,6 @@ def test_twice_the_boxes_cost_a_box_that_has_lost_them_at_most_a_quarter_more():
     assert many <= 1.25 * few
 
 
-def test_on_a_long_list_a_box_that_is_behind_pings_few_of_those_that_it_misses():
-    """Or 2,000 slow boxes, which miss each other by that alone, would keep each other slow."""
-    story, sent = Story(Peer, links="none"), []
-    devices = [story.fog(f"f{n}", start=False) for n in range(600)]
-    story.start("f0")
-    directory = devices[0].router.role.mesh.directory
-    seats = directory.seating.seat_of
-    directory.learn([Member(seats[d.name], 0, d.name, 1, d.address, 1, b"") for d in devices[1:]])
-    near = directory.seating.neighbours(seats["f0"])
-    story.start(next(d.name for d in devices if near >> seats[d.name] & 1))
-    others = {d.name for d in devices if not near >> seats[d.name] & 1}
-    story.run(15)
-    story.starve("f0", stall_s=0.1, for_s=30)
-    story.run(5)
-    story.network.on_send = lambda sender, to, size: sent.append((sender.name, to.name))
-    story.run(20)
-    assert 0 < len([to for sender, to in sent if sender == "f0" and to in others]) / 20 < 6
-
-
 def pings_to_the_absent(boxes, monkeypatch):
     """A second, to a seed and to another box, from all the rest. Each is a dial once it is back."""
     monkeypatch.setattr(pinging, "SWEPT_SEATS", 4)

@@ -49,12 +49,9 @@ class Pinging:
         now = self._agenda.now
         absent = self._directory.known & ~present & ~(VOLUNTEERS if with_most else 0)
         if not self._pings and now >= self._round_at:
-            # Thousands that are behind miss each other by that alone, and pings keep them behind.
-            is_swamped = self._agenda.behind and self._directory.seating.count > SWEPT_SEATS
-            is_patient = with_most or (is_swamped and bool(by_seat))
-            self._round_at = now + (PING_S if is_patient else EPOCH_S)
-            spared = self._left_to_others() & ~wanted if is_patient and by_seat else 0
-            missing = self._missing(absent & ~spared, is_patient, wanted, by_seat)
+            self._round_at = now + (PING_S if with_most else EPOCH_S)
+            spared = self._left_to_others() & ~wanted if with_most and by_seat else 0
+            missing = self._missing(absent & ~spared, with_most, wanted, by_seat)
             self._pings = deque([*self._unmet_seeds(present | spared, with_most), *missing])
         due = int(min(now - self._pinged_at, HEARTBEAT_S) * PINGS_A_SECOND)
         for _ in range(min(due, len(self._pings))):
@@ -101,13 +98,13 @@ class Pinging:
                 self._links.ping(directory.members[seat].address)
 
     def _missing(
-        self, absent: int, is_patient: bool, wanted: int, by_seat: dict[int, Neighbour]
+        self, absent: int, with_most: bool, wanted: int, by_seat: dict[int, Neighbour]
     ) -> list[Address]:
         members = self._directory.members
         silent = [s for s, link in by_seat.items() if not link.usable and wanted >> s & 1]
         seats = [*{*[s for s in seats_in(absent & wanted) if s not in by_seat], *silent}]
         others = [*seats_in(absent & ~wanted)]
-        most = PINGS_A_SECOND // 4 if is_patient and by_seat else PINGS_A_SECOND
+        most = PINGS_A_SECOND // 4 if with_most and by_seat else PINGS_A_SECOND
         seats += self._random.sample(others, min(len(others), most))
         hubs = [members[seat] for seat in seats if seat in members]
         addresses = [
