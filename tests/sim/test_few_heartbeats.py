@@ -64,7 +64,7 @@ def test_a_hub_that_misses_10_000_pings_all_of_its_own_512_and_few_others():
     members = {seat: SimpleNamespace(seat=seat, address=("10.0.0.1", seat)) for seat in seats}
     listed = sum(1 << seat for seat in seats)
     directory = SimpleNamespace(
-        members=members, own=members[own], known=listed, digest=0,
+        members=members, own=members[own], known=listed, seats_at=lambda seeds: {},
         seating=SimpleNamespace(listed=listed),
     )  # fmt: skip
     agenda = Agenda(0.0)
