@@ -29,7 +29,7 @@ def test_boxes_that_only_phones_reach_cost_no_label(which, struck):
         ("phone", 8.0, {}),
         ("phone", 8.0, {"has_ticket": False}),
         ("box", 4.0, {}),
-        ("box", 3.5, {"restarts": True}),
+        ("box", 3.0, {"restarts": True}),
     ],
 )
 @unless_spared("1920, a phone that a very long delay keeps out can be missed with no label")
