@@ -37,8 +37,8 @@ On 1,000 real processes, old is `e893808a`. New has both bugs' fixes, and in the
 
 **What is left.** The blackout is still worse than in 0.8.0, and the whole one was not played again. Boxes do more work, which fills the machine's 32 cores, and phones then lack time.
 
-**The likeliest cause is open probes.** In the lab every phone is new, and probes one zone until a whole table gives it a receipt. One that restarts meanwhile sweeps the whole map, as a wiped box does.
-When play began, 1.5 s after `init`, 0.8.0 had no open probe. The new code had 682, and still 295 after the boxes had died. Why they now end later is not traced.
+**Open probes are one cause.** In the lab every phone is new, and probes one zone until a whole table gives it a receipt. One that restarted meanwhile swept the whole map, as a wiped box does.
+When play began, 1.5 s after `init`, 0.8.0 had no open probe. The new code had 682, and still 295 after the boxes had died. In 0.8.0 a new network's tables became whole before `init`, so most probes ended at their first receipt. Now none does, and a probe was repeated only every 9 s.
 
 These are single runs of seed 9701 on one machine of 32 cores, with every message counted and some boxes profiled. New is `f146816c`. *Later* means that play began 16 s after `init`.
 
@@ -55,10 +55,35 @@ These are single runs of seed 9701 on one machine of 32 cores, with every messag
 | Late receipts | 0 | 31 | 89, and 18 late offers | 0 | 0 |
 | Cores of the boxes that never died | 5.4 | 7.8 | 8.8 | 7.2 | 7.3 |
 
-- **Much of `late_ready` is the lab's.** The director records when it sees a device ready, and it stalled. That also delays the faults, so the 84.6% is not of quite the same blackout. The stalls are not traced.
+- **Much of `late_ready` is the lab's.** The director records when it sees a device ready, and it stalled. That also delays the faults, so the 84.6% is not of quite the same blackout. It was waiting for the disk, to write `nodes.csv` and to sync revocations.
 - **Waiting is no fix,** and it warms more than the probes. Four starts were still late, and the boxes still use a third to two thirds more. Their profile is flat. 0.8.0 was not played later.
-- **No change to the product was tried for this.** The rule to try is that a phone which restarts with an open probe goes on probing. Today `Ledger.__init__` notes a lost past in advance, "so that it sweeps, should it stop first".
-  It would save the probe's zone and number in place of that. This touches what an erase promises, so it needs a model first.
+
+**Three changes followed, and they do not mend it.**
+
+1. A phone that restarts on the same map goes on probing, from the number in its row. `spec/probes.py` checks the rule, with steps of its own.
+   A disk image with an open probe that is rolled back unnoticed is now no safer than any other image, where it used to sweep. An erase of everything still sweeps.
+2. A phone probes again when a hub tells it of `init`.
+3. The director writes those files in a thread.
+
+Each column is one run on 32 cores, and 0.8.0 was not played again. *Fewer shortcuts* is not shipped: a box gives them to a phone every 0.25 s, in place of every 0.02 s (`_GAP_S`).
+
+| Changes | 1 | 1, 2 | 1, 2, 3 | 1, 2, 3 | 1, 2, fewer shortcuts | The same |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| Seed | 9702 | 9701 | 9701 | 9702 | 9701 | 9702 |
+| Core-seconds that the host withheld | 35 | **188** | **176** | **144** | 26 | 3 |
+| Good, % | 71.7 | 73.4 | 67.4 | 65.9 | 81.6 | 78.6 |
+| In the worst 5 s, % | 15 | 16 | 7 | 28 | 31 | 25 |
+| In the first three seconds, % | 21, 50, 78 | 19, 52, 65 | 23, 45, 59 | 16, 42, 54 | 27, 58, 76 | 31, 58, 76 |
+| Open probes at 6 s | 238 | 21 | 138 | 202 | 2 | 6 |
+| Phones seen with records in over 300 zones | 0 | 1 | 3 | 9 | 0 | 0 |
+| `late_ready` | 9 | 19 | 23 | 80 | 38 | 0 |
+| Late receipts | 0 | 17 | 127, and 144 late offers | 99 | 0 | 0 |
+| Longest stall of the director, s | 0.3 | 3.5 | 0.2 | 0.3 | 5.8 | 1.1 |
+| Cores of the boxes that never died | 6.7 | 8.1 | 8.0 | 7.2 | 8.6 | 6.9 |
+
+- **The shipped code is 1, 2 and 3. It was no better than before, and broke promises.** Both of its runs lost much time to the host, as did the only other run with late receipts.
+- **So no change's own gain in good answers is known.** The two best runs had fewer shortcuts, and also the quietest host. That pair should be played in turn on one quiet machine.
+- Starts were late with no stall of the director too, so those are not the lab's. The boxes' extra work is not traced.
 
 **What was not the cause.** Each of these is `ee2e9492` with one constant changed, on seeds 9701 to 9703. Boxes used 13 to 14 cores before any fault in all six runs.
 
@@ -83,4 +108,4 @@ These are single runs of 20 s, in which 60% of the boxes die at 6 s and return f
 
 So shortcuts may slow the first seconds of a surge: the second and third seconds were better without them in both comparisons.
 
-**Test.** `tests/sim/test_silent_links.py::test_a_phone_that_asks_often_tries_few_questions_twice`. What is left has only those benchmarks.
+**Test.** `tests/sim/test_silent_links.py::test_a_phone_that_asks_often_tries_few_questions_twice`. `tests/deposits/test_probes.py`, and `tests/cluster/test_replay.py::test_a_write_that_waits_for_the_disk_holds_up_no_event`. What is left has only those benchmarks.

@@ -6,9 +6,10 @@
 
 **How it showed.** `python -m bench.targets blackout-60 --seconds 60` at `11c26540` gave one `false_pool` with seed 9701, and one with 9702, each in about 1.2 million questions. Seed 9703 had none, and nor had 0.8.0 on any of the three.
 
-**Cause.** Not traced, and the runs were not kept. It may be the reply, or the lab's record of it. These were the first such runs with repeats at entries.
+**Cause.** The lab lost a repeat's pool when it merged the keeper's records in another batch. That mostly left a reply unchecked.
+But if the question's other try had pooled fewer answers, the checker went by that smaller pool, and found `false_pool`.
+The runs were not kept, so their two replies cannot be checked against this cause.
 
-**Fix.** Probably `255f0b98`, which joins a repeat to its pool when the lab merges them in different batches.
-Since then, ten such runs of [several variants](2361-a-long-blackout-at-a-peak.md) and four of 20 s have had no `false_pool`. Eight of the ten had the two seeds above. The first two replies cannot be checked against that cause.
+**Fix.** `255f0b98` joins repeats to their pools across batches. Since then, sixteen such runs of [several variants](2361-a-long-blackout-at-a-peak.md) and four of 20 s have had no `false_pool`. Fourteen of the sixteen had the two seeds above.
 
-**Test.** None yet but that benchmark.
+**Test.** `tests/check/test_news.py::test_a_repeat_has_its_keeper_s_pool_though_that_is_merged_in_another_batch`, which finds one `false_pool` without the fix.

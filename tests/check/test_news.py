@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from hivewise.lab import merge
 from hivewise.model.citymap import zone_at
 from hivewise.model.consensus import weigh
 from hivewise.model.context import context_of, slot_of
@@ -150,6 +151,16 @@ def test_a_hub_that_knew_of_a_sleeper_s_change_is_not_excused_by_a_later_restart
         run.event(at_s, action, "fog")
     run.ask(900, best, **pooled(best, old))
     assert faults(run.check()) == {"outdated_pool": 1}
+
+
+def test_a_repeat_has_its_keeper_s_pool_though_that_is_merged_in_another_batch(run, monkeypatch):
+    """The question's other try pooled fewer, so without that pool the reply seems false."""
+    monkeypatch.setattr(merge, "BATCH_BYTES", 0)
+    best, other = run.offer("b", 0.8), run.offer("c", 0.7, seconds=64)
+    run.ask(40, best, **pooled(best, other))
+    run.ask(40.5, best, **pooled(best, other) | {"pooled": [best]})
+    run.node("a", 40.5).repeated(1001, zone_at(0, 0), 1000, "fog")
+    assert faults(run.check()) == {}
 
 
 def test_a_hub_must_record_every_expert_of_its_consensus(run):
