@@ -40,7 +40,7 @@ Without urgent pleas the first two rows were 4 s and 1.5 s. The second was 2.5 s
 - A cut that ends within 8 s of a change may let an urgent plea through. That phone's changed zones are then labelled for 7.5 s, or for 130 s if a box leaves or starts meanwhile.
   It happened in 6 of 40 stories with cuts of 2 to 7 s, and in none of 30 with cuts of 1, 9 or 30 s. No answer is withheld.
 - A phone that can send but not hear has its own zones labelled after each change. No hub can tell it from one whose replies are slow.
-- A phone that is cut off with a change sends up to 12 more packets a second, for 6 s. Twice as many broke its limit of packets. It sends none if its hubs were lately busy ([bug 2840](bugs/2840-a-phone-that-was-lately-strained-sends-no-pleas.md)), except for a few on a long list ([bug 2583](bugs/2583-a-busy-box-among-many.md)).
+- A phone that is cut off with a change sends up to 12 more packets a second, for 6 s. Twice as many broke its limit of packets. It sends none to hubs that have turned it away as busy ([bug 2840](bugs/2840-a-phone-that-was-lately-strained-sends-no-pleas.md)), except for a few on a long list ([bug 2583](bugs/2583-a-busy-box-among-many.md)).
 - A box passes a sealed packet on to a listed box for anyone, at the same size. Whoever has seen a plea can repeat it, and so keep that phone's zones labelled while its ticket lasts.
 
 The 18 small triggers came back, with an early form of this. With the last, 60 schedules of up to 12 boxes from 20300 broke no promise.

@@ -401,4 +401,4 @@ Both now pass, and have moved to `sim/test_pleas.py` and `sim/test_copies_grace.
 
 - The second searched 60 seeds for a failure, and now plays the first 12, which have both known failures. It also cuts a volunteer off when its keeper labels for a plea.
 - The expected failure of bug 1920 for a restarted box has a delay of 3.5 s, since 2.5 s now passes. That case is in `sim/test_pleas.py`.
-- `known/test_copies_grace.py` has a new expected failure, for open [bug 2840](bugs/2840-a-phone-that-was-lately-strained-sends-no-pleas.md). **It is a missing label with no proof.**
+- `known/test_copies_grace.py` has a new expected failure, for open [bug 2840](bugs/2840-a-phone-that-was-lately-strained-sends-no-pleas.md). That bug is now fixed, and the story passes in `sim/test_copies_grace.py`.

@@ -32,4 +32,6 @@ Between those figures there is no proof. A phone waits 2 s before it pleads, and
 **A second reader's verdict.** The case of 10 s at the phone holds. That of a slow box holds too, but costs less than it says: the other boxes can see that one is slow, so they would label only while some box is slow or dead.
 Among thousands of boxes that is always. Neither case reaches down to the delays that the README names, so the bug rightly stays open.
 
+**Seen by reading, and not played.** On a long list a phone pleads with only [two busy hubs](2583-a-busy-box-among-many.md), which may both be on one side of a cut.
+
 **Test.** `tests/sim/test_pleas.py`. `test_a_phone_that_delay_keeps_out_has_its_label` in `tests/known/test_sick_boxes.py` has the longer delays, and is expected to fail.

@@ -16,6 +16,6 @@ Shorter lists go on as before. The rule for a plea is unchanged, and `Pleadings`
 It sends up to six more packets a second. In the story, no label is missing where all 20 were, and 6 of 80 replies about other roads are labelled, where 8 were. The labels in a surge on over 100 boxes were not measured.
 
 **What is left.** A box that gets over 100 pleas a second while it is behind drops the rest, as heavy loss would ([limit 85](85-labels-assumed-away.md)).
-A phone that reaches busy boxes on two sides of a cut may choose both on one side. That was not played, and is kept with [bug 2840](2840-a-phone-that-was-lately-strained-sends-no-pleas.md).
+A phone that reaches busy boxes on two sides of a cut may choose both on one side. That was not played, and is kept with [bug 1920](1920-other-delays-that-keep-a-phone-out.md).
 
 **Test.** `tests/sim/test_pleas.py::test_a_hub_keeps_out_an_expert_that_can_reach_no_other`

@@ -1,6 +1,6 @@
 # 2840. A slow phone whose entry was lately strained sends no pleas
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** telling the story of [bug 2620](2620-a-copy-outlasts-the-grace.md) with other delays
 
@@ -9,10 +9,14 @@ With 2 s each way at the box instead, that seed was late by 0.01 s.
 
 **Cause.** For 55 s after a hub has said that it is strained, a phone takes every hub for busy. On a list of up to 100 it then sends no plea, since a busy hub acts on a nudge.
 But this hub is not busy, and so a nudge does nothing there. In the trace it got nudges and no plea. On a longer list the phone pleads only once its pings are answered, which is too late for such delays.
-By reading, it also tells only two busy hubs there, which may both be on one side of a cut.
 
-**Fix.** None is shipped. Having a phone with a change spare only the hubs that have turned it away mends that seed, with over 2 s to spare at both delays.
-But a hub that is too far behind to answer looks like a slow path.
-So in a surge each stranded phone with a change would send up to 12 more packets a second, to hubs that are already dropping them. That needs measuring in the surges first.
+**Fix.** A phone with a change spares only the hubs that have turned it away. That mends the seed, with over 2 s to spare at both delays.
 
-**Test.** Expected to fail in `tests/known/test_copies_grace.py`.
+**Cost.** A hub that is too far behind to answer looks like a slow path, so a stranded phone with a change may send it up to 12 more packets a second, for 6 s.
+No cost showed in `bench.surges`' ninefold city of four boxes, altered so that 0, 3, 10 or 30% of waking phones bring a change. In seven pairs of runs the counts of good and vouched answers were the same.
+It was not measured alone on real processes, or on over 100 boxes.
+
+Those runs showed something else, with and without the fix. Changes slow the recovery from a surge. In the 20 s after it, 85% were answered with no changes, 88% with 3%, 58% with 10%, and 7 to 13% with 30%.
+With 10% the city was back at 99% by then. With 30% it was not watched for longer, and the calm load alone may be too much for those slowed boxes.
+
+**Test.** `tests/sim/test_copies_grace.py`

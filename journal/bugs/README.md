@@ -879,5 +879,5 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [2740](2740-a-dead-experts-homes-use-up-the-hops.md) | A dead expert's homes use up a question's hops | fixed |
 | [2750](2750-a-slow-keeper-is-forgiven.md) | A hub forgives a keeper that its probes show to be too slow | fixed |
 | [2760](2760-one-new-turn-drives-a-phone-from-its-volunteers.md) | One new turn drives a phone from its volunteers | open |
-| [2840](2840-a-phone-that-was-lately-strained-sends-no-pleas.md) | A slow phone whose entry was lately strained sends no pleas | open |
+| [2840](2840-a-phone-that-was-lately-strained-sends-no-pleas.md) | A slow phone whose entry was lately strained sends no pleas | fixed |
 | [2860](2860-caught-up-before-the-disk-says-so.md) | A new box says that it has caught up before its disk does | fixed |

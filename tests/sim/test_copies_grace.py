@@ -52,3 +52,8 @@ def test_no_copy_outlasts_the_grace_behind_a_slow_box(town_seed):
 def test_no_copy_outlasts_the_grace_of_a_slow_phone(town_seed):
     """Three of these were too late while a plea waited for the next epoch."""
     assert overrun_s(town_seed, slow_the_phone(6.0)) < 0
+
+
+def test_a_slow_phone_has_its_label_just_after_a_rush():
+    """On this seed the phone has met a strained hub."""
+    assert overrun_s(13, slow_the_phone(3.0)) < 0

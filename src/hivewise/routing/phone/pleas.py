@@ -71,7 +71,9 @@ class Pleader:
         told which, so a change that no keeper has is pleaded with a few of those that answer.
         """
         host, depositing = self._parts.host, self._parts.depositing
+        # A change must not wait on a guess: a hub that was strained may since have become well.
         is_strained = host.agenda.now < depositing.strained_at + REFRESH_S
+        is_strained = is_strained and not depositing.has_news()
         busy = [to for to in hubs if is_strained or host.wire.is_crowded(to)]
         needed = [to for to in busy if to in self._search.answering]
         needed.sort(key=lambda to: not host.wire.has_ticket(to))
