@@ -3,20 +3,37 @@
 **The question.** Do 10,000 boxes on real clocks and sockets carry 100,000 legs a second for 500,000 phones, through `metropolis`'s faults and a loss of power?
 It has not been played on this code. This entry says how to play it, and on how many machines.
 
+**What one machine could not answer.** It holds the city's density with 160 boxes, and 2,000 boxes only with a fiftieth of their questions and under 8 ms of processor a second each.
+Those [form, and then collapse under faults](what-grows.md#2000-boxes-again). Whether that is only a lack of processors is open.
+Nor can it show 10,000 forming through four seeds, dials among the whole map's 19,218 zones, or 1,500 boxes returning together under load.
+
 ## The rehearsal
 
 160 boxes, 8,000 phones, 8,000 segments and 1,600 legs a second are the city's density. They played 120 s of `metropolis-no-surge`, seed 9201, by the steps below.
-Five network namespaces stood for machines, with 4 processes for boxes and 2 for phones each. One was killed at 108 s. It is one run, on 16 cores of an AMD EPYC whose other 16 were full.
+Five machines were stood in for, with 4 processes for boxes and 2 for phones each. One was killed at 108 s. Each column is one run, on 16 cores of an AMD EPYC whose other 16 were busy.
 
-The fleet share was 94.9%, and 69% in the worst 5 s, with 15% labelled. 229 replies were late, all during the apps' stalls. No other promise broke, and none of 15,867 receipts was late.
-Most misses came with the five wipes, each of which [had every keeper unpack all its records](what-grows.md). That is mended, but **the rehearsal was not played again.**
-The rest came in the first seconds, while the boxes dialled each other.
+| | The bar | First, in network namespaces | Again at `6aa3a856`, on loopback addresses |
+| --- | ---: | ---: | ---: |
+| Fleet share | 99.5% | 94.9% | 99.84% |
+| Its worst 5 s | 97% | 69% | 98.8% |
+| Labelled | Under 3% | 15% | 2.4% |
+| p99 wait | 200 ms | | **237 ms** |
+| Late replies | None | 229 | None |
+| Other broken promises | None | None | None |
+
+In the first, most misses came with the five wipes, each of which [had every keeper unpack all its records](what-grows.md).
+Its late replies all came while the lab's own processes for phones were stalled, and an app's last timer runs in those. Nothing was changed for that, and why they stalled was not traced. In the second the longest stall was 93 ms.
+
+**The p99 still misses.** It was under 200 ms in 12 of the 24 spans of 5 s, and never under 169. Three held 45% of the slower replies: the cold start, the district's outage and the lost machine.
+A phone's first question is 2.6% of the legs and 28% of the slow ones.
+
+The costs below are of the first run. The second took 4.7 cores in all: 1.3 for idle boxes, 1.35 ms a leg at the boxes with faults and dials, and 0.6 at the phones. Its joins took 63 and 47 ms.
 
 | Cost | Measured | Taken for the large run | Why it differs |
 | --- | ---: | ---: | --- |
-| An idle box | 9 ms a second at 8 to a process. In another run, 3 ms among 1,200 at 80 to a process. | 12 | Heartbeats grow. The simulator's price for a box doubles from 2,000 to 10,000. |
-| A leg, at the boxes | 0.95 ms | 0.95 | |
-| A leg, at the phones, with their wakings | 0.7 ms | 0.7 | |
+| An idle box | 9 ms a second at 8 to a process. In other runs, 3 ms among 1,200 or 2,000, at 80 or more to a process. | 12 | Heartbeats grow. The simulator's price for a box doubles from 2,000 to 10,000. |
+| A leg, at the boxes | 0.95 ms | 1.2 | The second run |
+| A leg, at the phones, with their wakings | 0.7 ms | 0.6 | The second run |
 | A dial between boxes, both ends | Under 5 ms | 5 | About 3 a second for each box, until links cover the zones |
 | Training a phone | 21 ms | 56, measured on the whole map | There a phone offers 259 contexts in 41 zones, not 114 in 15. |
 | A join, at the boxes | 79 ms | 175 | The same. 30% is handshakes, which do not grow. |
@@ -34,24 +51,24 @@ The third column is an estimate unless it says otherwise.
 | --- | ---: |
 | 9,000 running boxes, idle | 110 |
 | Their dials | 135 |
-| 100,000 legs a second | 165 |
-| **In all** | **410** |
+| 100,000 legs a second | 180 |
+| **In all** | **425** |
 
 So the aim of 160 busy cores will be missed. Memory is about 600 GB, which 20 machines would hold: processors set the size.
-A machine of 8 cores gives its processes about 6.3, so 65 would be full. The count must divide both 10,000 and 500,000.
-**80 is the least, and would be 81% busy. 100 would be 65% busy,** and leave room for slower machines, for those that lose power, and for forming. Take 100.
-[Forming](what-grows.md#real-sockets) succeeded with 12 ms a second for each of 1,200 boxes, and failed with 7.5 for each of 2,000. 100 machines give each box about 55.
+A machine of 8 cores gives its processes about 6.3, so 68 would be full. The count must divide both 10,000 and 500,000.
+**80 would be 84% busy, and 100 would be 67%.** 2,000 packed boxes that were under half busy were swamped when 300 came back, so 80 would answer nothing. Take 100.
+[Forming](what-grows.md#real-sockets) succeeds with 7.5 ms a second for each of 2,000 boxes. 100 machines give each box about 55, of which about 20 are to spare. 1,000 boxes came through cuts and that return with about 10 to spare, and 2,000 did not with 4.
 
 The machines are needed for about 40 minutes, or 530 core-hours: 3 to prepare, 2 to form, 10 for the phones, 15 to play, and perhaps 10 to cut and score.
 Scoring was timed only at the rehearsal's size. By its files, each machine will fetch about 1 GB. Adding up 7.5 million questions took 13 s and 1.7 GB, so machine 0 will need about 17 GB for 90 million.
 
 ## The steps
 
-**1. At home, before any machine is paid for.** The census takes 24 s and 1.1 GB a part. Both folders are ignored by git.
+**1. At home, before any machine is paid for.** The census takes 7 minutes on 6 cores or more, since one process sends the map to each part. It fills 44 MB, and `vendor` 500. Git ignores both.
 
 ```sh
 make compiled
-.venv/bin/pip install --target vendor .
+.venv/bin/pip install -c requirements.lock --target vendor .
 .venv/bin/hivewise lab generate metropolis-no-surge runs/world --parts 100 --processes 16 \
     --devices 510000 --fog 10000 --segments 500000 --rate 100000 --seconds 900 --seed 9401
 PYTHONPATH=vendor python3 -c "import hivewise._build as b; assert b.compiled"
@@ -87,4 +104,5 @@ It refuses to start without the compiled build. Look at every machine's log with
 - A machine that vanishes with its disk stops the scoring: the others wait 30 minutes for its files, and then name it.
 - Every box begins with no link to the keepers that its questions need, so the first seconds will be the worst. In the rehearsal they took three times the usual processor time.
 - Forming 10,000 boxes through four seeds has not been seen on this code, and it is the likeliest thing to fail. That shows in the first five minutes.
-- The whole census has not been taken. One part was, and the steps were run whole only on small worlds.
+- The district's 1,500 boxes return at 540 s. That is what finally swamped 2,000 on one machine.
+- The whole census was taken and planned, and one part loads in 25 s. The steps were run whole only on small worlds.

@@ -51,18 +51,46 @@ A simulation of 10,000 takes about 15 cores for 10 to 20 s a second, and 45 GB. 
 
 2,000 idle boxes would fit in 7 cores. So this is a collapse that keeps itself up, like [bug 902](bugs/902-collapsed-network-stays-down.md):
 slow hops make word late, hundreds of hubs then come and go at each tick, and recording that keeps the hops slow.
-The likely cure is to record changes as sets of seats, and work out one hub's stays only when asked. It was not built.
 
-**No audit ran on real sockets at either size.** That of 1,200 was stopped while its phones joined. This repeats it:
+This plays an audit of them:
 
 ```sh
 hivewise lab generate metropolis-no-surge world --devices 2400 --fog 2000 --segments 8000 --rate 400 --seconds 120 --seed 9302
 python -m bench.audit.cuts world
-hivewise lab replay world --out run --processes 16 --hub-processes 15 --phones-over 10 --settle 100
+hivewise lab replay world --out run --processes 16 --hub-processes 15 --phones-over 4 --settle 200
 hivewise lab check run
 ```
 
+### 2,000 boxes again
+
+Each row is one run on 15 cores, and adds to the one before unless it says otherwise. Shares are of the boxes' time, by `perf`. They idle on 5.5 cores.
+
+| Change | All are heard after | That work, while swamped |
+| --- | ---: | --- |
+| None | Never | Comings and goings, 40% |
+| Each hub's stays are one list, changed in place. Sets of seats are read a word at a time. | 90 s | 11 to 15%, in waits for memory |
+| The directory is searched for seeds only when their records change. | Not timed alone | It had been 7 to 11% while forming, and left the profile. |
+| The times lie in rows, by turn and seat. **This is shipped.** | 75 and 70 s | 5% |
+| Taken back: on a list of over 512, a box that is behind pings a quarter as many. | 65 s | The collapse below was the same. |
+
+The shipped changes alter no behaviour: 12 schedules from 20000, with `--sleep --most-boxes 48`, gave the same replies, visits and receipts, byte for byte.
+Recording changes as sets, and working out a hub's stays when asked, was not built. It needs five minutes of sets to give the same answers, and a cache for the questions' path.
+
+| Audit | Fleet share | Late receipts; boxes late to be ready | What happened |
+| --- | ---: | ---: | --- |
+| 2,000, with the lists alone | 21% | 3,716; 39 | Swamped from about the partition's end, at 30 s, to the last |
+| 2,000, with rows and fewer pings | 23% | 1,713; 26 | The same |
+| 2,000 as shipped, with no cuts | 52% | 77; 7 | Swamped twice, and caught up within 15 s. Then swamped from the district's return to the last. |
+| **1,000 as shipped,** seed 9303 | 97.9% | None | Formed in 20 s. Short of time only as the partition ended, when the worst 5 s had 67%. **No promise broke.** |
+
+**So 2,000 do not pass the audit on 15 cores.** 1,000 do. In none was a reply late, missing or wrong, or a label missing, but few answers were vouched for once they were swamped.
+No one function then leads the profile. The faults never pause in these two minutes, with a wipe every 1.6 s, so they do not show whether it would recover in calm.
+
+Revocations took up to 14%. Two hubs that have taken them in different orders, and each lack one, swap the whole series. That was read from the code, and is not mended.
+
 ## Wrong guesses
+
+- That comings and goings were all that kept the collapse up. And then that pings were most of its packets: with fewer pings there were 8% fewer.
 
 - That a field for a part of each record's seal would be free. It broke a test's bound on memory, and the bytes were there to search anyway.
 - That an idle box costs the 9 ms a second that the rehearsal showed. With ten times the boxes to a process it cost 3.

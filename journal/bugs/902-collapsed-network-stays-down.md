@@ -24,8 +24,9 @@ One simulated box that had lost all the others sent 355 packets a second with a 
 At a twentieth of a core, with lists of 4,000 and 10,000, those pings took 52% and 42% of its processor, before it had answered anyone's.
 A box now [searches only its own 512 seats](../few-heartbeats.md), and sends under 170 packets a second with 60% of 10,000 dead.
 
-**A collapse now shows on one machine.** 2,000 packed boxes on 15 cores never form, though idle they would need 7. 40% of the time goes on `Hearing._meet`,
-since late word makes hundreds of hubs come and go at each tick. [The journal](../what-grows.md#real-sockets) has the commands.
+**A collapse shows on one machine.** 2,000 packed boxes on 15 cores never formed, since late word made hundreds of hubs come and go at each tick, and `Hearing._meet` took 40% of the time.
+That is mended, and they form in about 75 s. But when 300 return at once they are swamped again, and stay so while faults go on. They have under 8 ms of processor a second each.
+[The journal](../what-grows.md#2000-boxes-again) has the runs and commands.
 
-**Test.** `tests/scale/test_bounded_pings.py` covers that suspect. No test plays a size that shows the collapse.
+**Test.** `tests/scale/test_bounded_pings.py` covers the pings, and `tests/scale/test_stays.py` the comings and goings. No test plays a size that shows the collapse.
 `tests/routing/test_spreading.py::test_half_busy_boxes_recover_under_load_from_having_lost_each_other` guards the recovery of 40.
