@@ -13,7 +13,7 @@ from hivewise.routing.rpc.neighbour import Neighbour
 
 _NAMED: Final = 6
 """Enough that the phone probably has a ticket for one."""
-_GAP_S: Final = 0.02
+_GAP_S: Final = 0.25
 _BURST_S: Final = 0.5
 """Between two phones that are given shortcuts. When a surge begins they all ask together, before
 any box's load shows it."""
