@@ -1,6 +1,6 @@
 # 2400. A reply in an overloaded blackout was judged to pool what nobody offered
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** [the runs of bug 2361](2361-a-long-blackout-at-a-peak.md), on 1,000 real processes
 

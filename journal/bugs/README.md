@@ -860,7 +860,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [2350](2350-copies-bypass-the-short-buffer.md) | Questions that were sent twice bypassed the short buffer | fixed |
 | [2360](2360-a-busy-log-put-off-a-loss.md) | A busy log put off `ca lost` for ever | fixed |
 | [2361](2361-a-long-blackout-at-a-peak.md) | A long blackout at a peak goes worse than in 0.8.0 | partly fixed |
-| [2400](2400-a-false-pool-in-a-blackout.md) | A reply in an overloaded blackout was judged to pool what nobody offered | open |
+| [2400](2400-a-false-pool-in-a-blackout.md) | A reply in an overloaded blackout was judged to pool what nobody offered | fixed |
 | [2401](2401-one-steady-box-gets-every-phone.md) | After a brief freeze, the one box that stayed steady got every phone | fixed |
 | [2480](2480-volunteers-that-lack-the-hot-road.md) | Volunteers can lack the hot road that they were appointed for | open |
 | [2481](2481-full-entries-at-the-start-of-a-crowd.md) | An entry that begins full refuses questions until its phones have moved | open |
