@@ -159,6 +159,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [excuses](excuses.md) | The limits that a random schedule may still meet, with their proofs | |
 | [disagreements](disagreements.md) | Where the manual of 0.7.0 promised less than the contract | |
 | [costs-of-0-8-0](costs-of-0-8-0.md) | What the fixes of 0.8.0 cost | |
+| [scripts-and-upgrade-of-0-9-0](scripts-and-upgrade-of-0-9-0.md) | The scripts of 0.7.0's bugs, the installs and the upgrade, tried on 0.9.0 | |
 | [older-scripts](older-scripts.md) | The scripts of earlier tests, run again on 0.8.0 | |
 | [audit](audit.md) | Checking the promises from outside | |
 | [simulator](simulator.md) | Shards in lock-step, and what judges a schedule | |
