@@ -4,8 +4,8 @@
 It has not been played on this code. This entry says how to play it, and on how many machines.
 
 **What one machine could not answer.** It holds the city's density with 160 boxes, and 2,000 boxes only with a fiftieth of their questions and under 8 ms of processor a second each.
-Those [form, and then collapse under faults](what-grows.md#2000-boxes-again). Whether that is only a lack of processors is open.
-Nor can it show 10,000 forming through four seeds, dials among the whole map's 19,218 zones, or 1,500 boxes returning together under load.
+On 15 cores those collapse under faults, and [on 32 they keep every promise](what-grows.md#2000-boxes-again), with up to 28 cores busy. So 32 cores hold no more.
+They cannot show 10,000 forming through four seeds, dials among the whole map's 19,218 zones, or 1,500 boxes returning together under load.
 
 ## The rehearsal
 

@@ -82,8 +82,9 @@ Recording changes as sets, and working out a hub's stays when asked, was not bui
 | 2,000, with rows and fewer pings | 23% | 1,713; 26 | The same |
 | 2,000 as shipped, with no cuts | 52% | 77; 7 | Swamped twice, and caught up within 15 s. Then swamped from the district's return to the last. |
 | **1,000 as shipped,** seed 9303 | 97.9% | None | Formed in 20 s. Short of time only as the partition ended, when the worst 5 s had 67%. **No promise broke.** |
+| **2,000 as shipped, on 32 cores** | 96.2% | None | Formed in 45 s. Up to 108 ms behind as the partition ended, when the worst 5 s had 47%, and caught up within 10 s. 36% of good answers were labelled. **No promise broke.** Durability was not checked. |
 
-**So 2,000 do not pass the audit on 15 cores.** 1,000 do. In none was a reply late, missing or wrong, or a label missing, but few answers were vouched for once they were swamped.
+**So 2,000 pass the audit on 32 cores, but not on 15.** 1,000 pass on 15. In none was a reply late, missing or wrong, or a label missing, but few answers were vouched for once they were swamped.
 No one function then leads the profile. The faults never pause in these two minutes, with a wipe every 1.6 s, so they do not show whether it would recover in calm.
 
 Revocations took up to 14%. Two hubs that have taken them in different orders, and each lack one, swap the whole series. That was read from the code, and is not mended.
