@@ -423,3 +423,9 @@ Someone who wrote none of them read the changes from `9da9b6eb` to `c12b9825`. N
 
 `spec/probes.py` has no step for a disk image that is rolled back. In a story on two seeds, an image was taken while a probe was open and had its number.
 After the rollback all 16 later deposits were still served, as they were with an image from after the probe. That is [bug 920](bugs/920-rolled-back-phone-shares-again.md), which now covers those moments too.
+
+## The store's secrets are seeded
+
+`store/test_checkpoints.py`'s story of an area that could not be saved failed once by chance. It needs the areas to hide some further road, which is a secret draw.
+With 2 of 150 secrets they hide none, as the rule allows. A restarted store hid the same roads with all 150, which is what the story is about.
+No assertion changed. The tests in `tests/store` that use no real clock now draw their secrets from a generator that their own name seeds.

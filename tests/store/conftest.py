@@ -1,10 +1,18 @@
 from datetime import date
+from random import Random
 
 import pytest
 
 from hivewise.model.citymap import CityMap, Segment
 from hivewise.node.store.rows.table import TripTable
 from hivewise.node.store.store import Store
+
+
+@pytest.fixture(autouse=True)
+def seeded_secrets(request, monkeypatch):
+    """A store's secret draws which roads it hides, so each test has the same ones every time."""
+    if not request.node.get_closest_marker("real_clock"):
+        monkeypatch.setattr("secrets.token_bytes", Random(request.node.nodeid).randbytes)
 
 
 @pytest.fixture
