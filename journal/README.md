@@ -200,6 +200,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [where-the-time-goes](where-the-time-goes.md) | What to speed up first, and 0.9.0 beside 0.8.0 on 1,000 processes | |
 | [release-audit](release-audit.md) | The audit of 0.7.0, with 20 and 132 boxes | |
 | [last-checks-of-0-8-0](last-checks-of-0-8-0.md) | Two audits of 0.8.0, and 5,000 fresh schedules | |
+| [last-checks-of-0-9-0](last-checks-of-0-9-0.md) | The audit of 0.9.0, and 5,000 fresh schedules | |
 | [audit-of-accounts](audit-of-accounts.md) | An audit of accounts, named disks and eight keepers | |
 | [audit-of-stage-2](audit-of-stage-2.md) | An audit of givers, packed tables, links on demand and moving zones | |
 | [audit-of-stage-3](audit-of-stage-3.md) | An audit of repeats, notices, heirs, shortcuts and transit | |

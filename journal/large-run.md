@@ -1,7 +1,7 @@
 # The large run: its rehearsal, its size and its steps
 
 **The question.** Do 10,000 boxes on real clocks and sockets carry 100,000 legs a second for 500,000 phones, through `metropolis`'s faults and a loss of power?
-It has not been played on this code. This entry says how to play it, and on how many machines.
+[It was tried, and the boxes did not form](#on-100-machines). This entry also says how to play it, and on how many machines.
 
 **What one machine could not answer.** It holds the city's density with 160 boxes, and 2,000 boxes only with a fiftieth of their questions and under 8 ms of processor a second each.
 On 15 cores those collapse under faults, and [on 32 they keep every promise](what-grows.md#2000-boxes-again), with up to 28 cores busy. So 32 cores hold no more.
@@ -106,3 +106,16 @@ It refuses to start without the compiled build. Look at every machine's log with
 - Forming 10,000 boxes through four seeds has not been seen on this code, and it is the likeliest thing to fail. That shows in the first five minutes.
 - The district's 1,500 boxes return at 540 s. That is what finally swamped 2,000 on one machine.
 - The whole census was taken and planned, and one part loads in 25 s. The steps were run whole only on small worlds.
+
+## On 100 machines
+
+`c12b9825` ran by the steps above, on 100 machines of 8 cores. **The boxes did not form, so no question was asked.** It was given up by step 4's rule, and cost 139 core-hours.
+
+For the 300 s that the lab waits, all 10,000 missed some hubs. They took 180 cores, rising to 250, and sent a flat 290,000 packets a second. 35 s after `init` none was steady. 0.7.0 had formed in 67 and 98 s.
+
+| Process, of 12 or 13 boxes | Busy | Where its time went, in one profile of 5 or 6 s |
+| --- | ---: | --- |
+| With a seed. Its machine took in about ten times the others' packets. | 80 to 99%, and 1 s behind | Others' heartbeats and its answers, 47%. The lab's reading of statuses, 17%. Packets with no session, 8%. |
+| Without | 25 to 45% | Statuses, 43%. Heartbeats, 14%. Receipts, 12%. |
+
+A status was slow because it sorted the names of all missing hubs, to say why the box did not vouch. That had been added an hour before, and never tried on a long list.

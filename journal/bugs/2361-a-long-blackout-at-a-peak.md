@@ -65,7 +65,7 @@ These are single runs of seed 9701 on one machine of 32 cores, with every messag
 2. A phone probes again when a hub tells it of `init`.
 3. The director writes those files in a thread.
 
-Each column is one run on 32 cores, and 0.8.0 was not played again. *Fewer shortcuts* is not shipped: a box gives them to a phone every 0.25 s, in place of every 0.02 s (`_GAP_S`).
+Each column is one run on 32 cores, and 0.8.0 was not played again. With *fewer shortcuts* a box gives them to a phone every 0.25 s, in place of every 0.02 s (`_GAP_S`).
 
 | Changes | 1 | 1, 2 | 1, 2, 3 | 1, 2, 3 | 1, 2, fewer shortcuts | The same |
 | --- | ---: | ---: | ---: | ---: | ---: | ---: |
@@ -81,8 +81,9 @@ Each column is one run on 32 cores, and 0.8.0 was not played again. *Fewer short
 | Longest stall of the director, s | 0.3 | 3.5 | 0.2 | 0.3 | 5.8 | 1.1 |
 | Cores of the boxes that never died | 6.7 | 8.1 | 8.0 | 7.2 | 8.6 | 6.9 |
 
-- **The shipped code is 1, 2 and 3. It was no better than before, and broke promises.** Both of its runs lost much time to the host, as did the only other run with late receipts.
-- **So no change's own gain in good answers is known.** The two best runs had fewer shortcuts, and also the quietest host. That pair should be played in turn on one quiet machine.
+- **1, 2 and 3 together were no better than before, and broke promises.** Both of its runs lost much time to the host, as did the only other run with late receipts.
+- **So no change's own gain in good answers is known.** The two best runs had fewer shortcuts, and also the quietest host. That pair was not played in turn on one quiet machine.
+- **All three and fewer shortcuts are shipped,** since the runs below also went better with none. No column here is that mix.
 - Starts were late with no stall of the director too, so those are not the lab's. The boxes' extra work is not traced.
 
 **What was not the cause.** Each of these is `ee2e9492` with one constant changed, on seeds 9701 to 9703. Boxes used 13 to 14 cores before any fault in all six runs.

@@ -16,7 +16,6 @@ But this hub is not busy, and so a nudge does nothing there. In the trace it got
 No cost showed in `bench.surges`' ninefold city of four boxes, altered so that 0, 3, 10 or 30% of waking phones bring a change. In seven pairs of runs the counts of good and vouched answers were the same.
 It was not measured alone on real processes, or on over 100 boxes.
 
-Those runs showed something else, with and without the fix. Changes slow the recovery from a surge. In the 20 s after it, 85% were answered with no changes, 88% with 3%, 58% with 10%, and 7 to 13% with 30%.
-With 10% the city was back at 99% by then. With 30% it was not watched for longer, and the calm load alone may be too much for those slowed boxes.
+Those runs also showed that [changes slow the recovery from a surge](972-overload-misses-its-aims.md).
 
 **Test.** `tests/sim/test_copies_grace.py`
