@@ -2,21 +2,29 @@
 
 The independent test of 0.7.0 left 153 scripts that show its bugs on real processes. They are not part of the project.
 We ran them on a compiled wheel of `6aa3a856` in a fresh venv, which is from before the release's last changes. Up to a dozen ran at once on two or three cores, beside compilers. Their controls were not run.
-**None showed a loss or a wrong answer.**
+None showed a loss. **One failed, with a withdrawal that came late.**
 
 | Outcome | Scripts |
 | --- | ---: |
 | Passed unchanged, at the first try | 132 |
-| Passed unchanged, at the second | 3 |
+| Passed unchanged, at the second | 4 |
 | Passed with a change to the set-up | 13 |
-| Not finished | 4 |
+| Failed | 1 |
+| Not finished, for lack of time: `keepers_freeze_every_fifty_seconds`, `midnight_stalls_every_keeper` | 2 |
 | Left out, since it needs 102 processes: `popular_road_forgets_running_phones` | 1 |
+
+## The failure
+
+In `big_van_is_slow_to_withdraw`, a van with 40,000 roads stops sharing. After 15 s, 10 of 200 roads were still answered with no label. The receipts were all there by 19 s, where 10 are promised.
+Its six nodes and their links shared two cores, and the script asks for four. An earlier try on crowded cores could not set itself up, and a run of 0.8.0 on the same two cores was stopped after 200 s, before its verdict.
+So we do not know whether the product or the machine is at fault. Run it on four free cores, beside 0.8.0.
 
 ## Second tries
 
 | Script | The first try |
 | --- | --- |
 | `brief_run_deposits_no_midnights` | libfaketime was not yet installed. |
+| `restarted_keeper_freezes_after_ready` | We stopped it, to free the cores. |
 | `short_run_deposits_no_midnights` | Its set-up did not end before its midnight. |
 | `erase_waits_behind_resent_deposits` | The erase did not return within the script's 20 s, while compilers took the cores from its nodes. The second try took 13 s. Side by side with 0.8.0, the call took 7.0 s against 5.9, with about 5 and 4 s of processor, and the answer was gone after 6 s against 7. So it waits for the processor, in both releases. |
 
