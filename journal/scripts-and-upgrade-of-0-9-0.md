@@ -16,7 +16,7 @@ None showed a loss. **One failed, with a withdrawal that came late.**
 ## The failure
 
 In `big_van_is_slow_to_withdraw`, a van with 40,000 roads stops sharing. After 15 s, 10 of 200 roads were still answered with no label. The receipts were all there by 19 s, where 10 are promised.
-Its six nodes and their links shared two cores, and the script asks for four. An earlier try on crowded cores could not set itself up, and a run of 0.8.0 on the same two cores was stopped after 200 s, before its verdict.
+Its six nodes and their links shared two cores, and the script asks for four. An earlier try on crowded cores could not set itself up, and nor could 0.8.0 on the same two cores: a batch of its deposits had no receipts after 30 s.
 So we do not know whether the product or the machine is at fault. Run it on four free cores, beside 0.8.0.
 
 ## Second tries
