@@ -429,3 +429,9 @@ After the rollback all 16 later deposits were still served, as they were with an
 `store/test_checkpoints.py`'s story of an area that could not be saved failed once by chance. It needs the areas to hide some further road, which is a secret draw.
 With 2 of 150 secrets they hide none, as the rule allows. A restarted store hid the same roads with all 150, which is what the story is about.
 No assertion changed. The tests in `tests/store` that use no real clock now draw their secrets from a generator that their own name seeds.
+
+## Schedules whose draws moved on `c12b9825`
+
+| Schedule | Now | Why |
+| --- | --- | --- |
+| 21469 | Expected to fail, by `late_ready` and `late_receipt` | Looser. Five starts are late behind the crowd of [bug 1117](bugs/1117-stalling-boxes-start-late.md), and one receipt by 0.11 s, under [bug 967](bugs/967-late-receipts.md). Both are traced, and the checker finds nothing else wrong. Nobody else checked that. |

@@ -111,6 +111,11 @@ The times and messages are traced. That each box was waiting to pass over those 
 For f28 the wait is 7.9 s, which fits. For f49 it is 9.0 s, and f37 has a receipt only for its new number, after the cut. Why these two took longer, and why each took a new number, was not traced.
 The checker finds nothing else wrong in the seed.
 
+In 21469, on `c12b9825`, a cut follows the starving of half of 108 slow boxes. One of those, f89, runs freely from 20.84 s, and is its own giver. A cut at 23.50 s takes away the keeper f44 before it has confirmed.
+The other seven have the record on disk by 24.6 s, and from 29.7 s f89 no longer awaits f44. But with a keeper absent, a giver must have heard two thirds for 6 s.
+It has heard them since 21.15 s, but counts anew from about 24.8 s, as it does whenever their word is too old. So the receipt comes at 30.95 s, 0.11 s late.
+The giver's state was read. That the cut and the boxes' load made that word old is inferred, and the seed was not shrunk.
+
 ## The missing label of 20385
 
 A phone publishes while it and four of five boxes lose most packets. No box had its deposit 10 s later, when a keeper vouched for a poorer answer.
