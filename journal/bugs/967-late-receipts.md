@@ -94,7 +94,7 @@ In 21169, on `9da9b6eb`, cuts among 123 boxes follow each other within a second.
 | The receipt arrives at | 182.01 s, 0.01 s late | 185.86 s, 0.44 s late |
 
 The times and messages are traced. That the givers were waiting to pass over those keepers, in both seeds, is inferred: their state was not read, and neither seed was shrunk.
-For p7 and in 21242 the wait is 7.9 s, which fits. For p35 it is 4.5 s, and what ended it was not traced. The checker finds nothing else wrong in either seed.
+For p7 and in 21242 the wait is 7.9 s, which fits. For p35 it is 4.5 s, and what ended it was not traced. The checker finds nothing else wrong in either seed. Later draws of 21169 pass, but that cause stands.
 
 In 21369, on `9da9b6eb`, the cause of 20159 is followed by that wait. Most of 101 boxes are in a burst of loss from 30.41 s to 36.66 s, and three of them change an offer just as it begins.
 Each tries two givers, hears from neither, and becomes its own, which takes more than the 2.25 s that it has. At 37.02 s a cut takes away keepers that it has not yet heard from, until 41.92 s.
@@ -115,6 +115,11 @@ In 21469, on `c12b9825`, a cut follows the starving of half of 108 slow boxes. O
 The other seven have the record on disk by 24.6 s, and from 29.7 s f89 no longer awaits f44. But with a keeper absent, a giver must have heard two thirds for 6 s.
 It has heard them since 21.15 s, but counts anew from about 24.8 s, as it does whenever their word is too old. So the receipt comes at 30.95 s, 0.11 s late.
 The giver's state was read. That the cut and the boxes' load made that word old is inferred, and the seed was not shrunk.
+
+In 21055, on `c12b9825`, the phone spends those 2.25 s on a back-off. It has been cut off with a phone as its hub, and has sent its offers four times with no receipt, last at 521.45 s.
+The cut ended at 519.24 s, and at 521.6 s it has links to boxes, which take deposits. New terms need a new number, and that waits a second for each repeat, up to three. So it deposits at 524.51 s.
+Another cut takes away the keeper f2 at 524.52 s. The giver passes it over from 528.4 s, and three receipts come at 531.35 s, 2.1 s late. The phone's state and the giver's were read.
+The pause lets keepers confirm the last number. But that number was only of offers, which the phone does not give to boxes, so here it gains nothing.
 
 ## The missing label of 20385
 
