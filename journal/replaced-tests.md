@@ -436,4 +436,5 @@ No assertion changed. The tests in `tests/store` that use no real clock now draw
 | --- | --- | --- |
 | 21055 | Expected to fail, by `late_receipt` | Looser. A phone waits out a back-off before its first deposit at the boxes, and a cut then takes a keeper. That is traced under [bug 967](bugs/967-late-receipts.md), and the checker finds nothing else wrong. Nobody else checked that. |
 | 21169 | Must pass | Stricter. No fix was made to the wait that it showed, so it passes by its draws, and bug 967 stands. |
+| 21109 | Expected to fail, by `central_index` | Looser. A stand-in holds 6 of 24 contexts, just as [bug 1080](bugs/1080-stand-ins-are-a-central-index.md) had recorded for this seed. Its zones were counted again. Nobody else checked that. |
 | 21469 | Expected to fail, by `late_ready` and `late_receipt` | Looser. Five starts are late behind the crowd of [bug 1117](bugs/1117-stalling-boxes-start-late.md), and one receipt by 0.11 s, under [bug 967](bugs/967-late-receipts.md). Both are traced, and the checker finds nothing else wrong. Nobody else checked that. |

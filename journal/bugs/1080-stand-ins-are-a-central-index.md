@@ -15,7 +15,7 @@
 | 20279 | `held.csv` counted a box's own offers. The contract counts only others'. | They are left out. |
 | 20069, 20079 | There was no fault. With 24 contexts and 263 boxes the bound is 1.9, and three lay in neighbouring zones. | [No placing by a list avoids that.](../excuses.md#7-offers-that-lie-in-one-boxs-listed-zones-1080) `lab check` still fails such a run. |
 | 20189, 20659 | The nearest present box stood in, however much of the ring that gave it. | [Stand-ins share the ring evenly](../no-added-work.md#eight-keepers-within-the-cap), on lists of up to 256. |
-| 20559, 20079 | A stand-in has a lawful share of the zones, but the 24 contexts lie unevenly. In 20559, on a side of 12, a box holds 10.4% of the zones, where the cap is 11.9%. Its listed zones have three contexts, and one more takes it over. In 20079, on a side of 25, a box holds 6.3%, where the cap is 7.9%. Its listed zones are over already, and it stands in for two more contexts, where 1.9 are allowed. | Open. 21109 failed alike: on a side of 11 boxes of 121, one had ten listed zones with three contexts, and stood in for six with three more. Its present draw passes. |
+| 20559, 20079 | A stand-in has a lawful share of the zones, but the 24 contexts lie unevenly. In 20559, on a side of 12, a box holds 10.4% of the zones, where the cap is 11.9%. Its listed zones have three contexts, and one more takes it over. In 20079, on a side of 25, a box holds 6.3%, where the cap is 7.9%. Its listed zones are over already, and it stands in for two more contexts, where 1.9 are allowed. | Open. 21109 fails alike: on a side of 11 boxes of 121, one has ten listed zones with three contexts, and stands in for six with three more. That is 11% of the zones, where the cap is 16.5%, at one count just as a cut heals. |
 | 20279, later | The same, on a side of 61 boxes of 112. A box has ten listed zones and stands in for three, which is 9% where the cap is 18%. They have 6 of the 24 contexts. | Open |
 | 20678 | A box of 22 has 13 of 36 zones, and by chance 15 of the 24 contexts, with no fault. A new list takes one zone away during a cut, and the box has yet to hand it over. The rest are exactly at the cap, so no excuse applies. Eight keepers make such draws likelier than six did. | Open |
 | 20879 | A box stood in on a side of eight boxes of 199. Two seconds after the heal, with half of the other boxes down, it still has 14 of 144 zones, where the cap is 21%. They have 8 of the 24 contexts, six of them in zones that it stood in for. | Open. The seed now passes, by the luck of its draw. |
