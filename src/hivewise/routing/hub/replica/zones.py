@@ -9,6 +9,7 @@ origins.py                  whose tables each may merge
 import logging
 from collections.abc import Callable, Iterator
 from functools import partial
+from itertools import islice
 from math import inf
 from typing import Final
 
@@ -41,6 +42,8 @@ _STUCK_S: Final = 30.0
 _CALM_S: Final = 5.0
 """While every table is whole, they are gone over only this often."""
 _MOST_NAMED: Final = 5
+_MOST_SEEN: Final = 150
+"""Hubs that are looked at to find those to name, since every status does so."""
 _log = logging.getLogger(__name__)
 
 
@@ -405,20 +408,25 @@ class Tables:
     def describe(self, cause: str, zones: list[int], witnesses: list[int]) -> tuple[str, str]:
         """The rule's cause, narrowed down where the hub knows more, and its sentence."""
         members, hearing, seats, how = self._members, self._hearing, list[int](), "waiting for"
+        unseen = 0
         if cause == "break" and hearing.spell.began_at <= self._started_at + GRACE_S:
             cause = "started"
         elif cause == "no_quorum":
-            seats = [*seats_in(members.missing)]
+            seats = [*islice(seats_in(members.missing), _MOST_SEEN)]
+            unseen = members.missing.bit_count() - len(seats)
         elif cause == "not_whole":
             fellows = {seat for zone in zones for seat in self._keepers.of(zone)} - {members.seat}
             seats = [seat for seat in fellows if not members.is_present(seat)] or [*fellows]
         elif cause == "apart":
             seats = [s for s in witnesses if not hearing.has_been_with(s, self._agenda.now)]
         elif cause in ("shut", "backlog", "missed"):  # heartbeats do not say whose change it is
-            seats = [s for s in members.seating.names if members.is_flapping(s)]
+            listed = members.seating
+            near = listed.listed if listed.count <= _MOST_SEEN else listed.neighbours(members.seat)
+            seats = [s for s in seats_in(near) if members.is_flapping(s)]
             seats, how = [*seats, *seats_in(members.of_other_protocol)], "look first at"
         names = sorted({name for seat in seats if (name := members.seating.holders.get(seat))})
-        more = f" and {len(names) - _MOST_NAMED} more" if len(names) > _MOST_NAMED else ""
+        unnamed = len(names) + unseen - _MOST_NAMED
+        more = f" and {unnamed} more" if unnamed > 0 else ""
         named = f" ({how} {', '.join(names[:_MOST_NAMED])}{more})" if names else ""
         return cause, CAUSES[cause] + named
 
