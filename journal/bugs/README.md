@@ -881,3 +881,4 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [2760](2760-one-new-turn-drives-a-phone-from-its-volunteers.md) | One new turn drives a phone from its volunteers | open |
 | [2840](2840-a-phone-that-was-lately-strained-sends-no-pleas.md) | A slow phone whose entry was lately strained sends no pleas | fixed |
 | [2860](2860-caught-up-before-the-disk-says-so.md) | A new box says that it has caught up before its disk does | fixed |
+| [2960](2960-seeds-too-busy-to-let-a-city-in.md) | The seeds are too busy with bridges to let a city in | fixed |

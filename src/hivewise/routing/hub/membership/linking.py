@@ -12,7 +12,7 @@ from hivewise.links.wire import Address
 from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.hub.membership.pinging import Pinging
 from hivewise.routing.interface import Host
-from hivewise.routing.params import EPOCH_S, GRACE_S, HEARTBEAT_S
+from hivewise.routing.params import EPOCH_S, FULL_MESH, GRACE_S, HEARTBEAT_S
 from hivewise.routing.ring import FIRST_LISTED, seats_in
 from hivewise.routing.rpc.neighbour import Neighbour
 from hivewise.routing.rpc.neighbours import Links
@@ -21,6 +21,9 @@ from hivewise.routing.rpc.pressure import Backoff
 DIALS: Final = 4
 """Under way at once. More would form a network sooner only where processors are idle."""
 _BRIDGES: Final = 3
+_GUESTS: Final = 16
+"""On a long list, a hub ends the bridges that others can spare until only so many lead to it."""
+_LONG_LIST: Final = 2 * FULL_MESH
 
 
 class Linking:
@@ -101,9 +104,22 @@ class Linking:
             for link in list(self._bridges) if with_most else ():
                 if now > link.opened_at + GRACE_S / 2 and self.spares_bridges and link.spares:
                     self._links.close(link)
+            if self._directory.seating.count > _LONG_LIST:
+                self._make_room()
         self._dial_answered()
         self._dial_next()
         self._pinging.tick(present, with_most, self.wanted, self.by_seat)
+
+    def _make_room(self) -> None:
+        """A new city's boxes all begin with a bridge to a seed. If they kept those until they heard
+        two thirds, the seeds would be too busy with their heartbeats to let two thirds in.
+        """
+        others = [link for seat, link in self.by_seat.items() if seat not in self.wanted_seats]
+        guests = [link for link in others if link.usable and not link.session.dialled]
+        since = self._agenda.now - 2 * EPOCH_S  # by then it knows which neighbours it lacks
+        spare = [link for link in guests if link.spares and link.opened_at < since]
+        for link in spare[: max(len(guests) - _GUESTS, 0)]:
+            self._links.close(link)
 
     def _list_dials(self) -> None:
         """Each pair has one end that calls first, or their calls would cross."""

@@ -29,7 +29,10 @@ def packed(hubs: int) -> bytes | list[int]:
 def unpacked(hubs: bytes | list[int]) -> int:
     if isinstance(hubs, bytes):
         return m.unpack_seats(hubs)
-    return sum([1 << seat for seat in set(hubs)])
+    bits = bytearray(max(hubs, default=0) // 8 + 1)  # adding a bit to a long set copies it all
+    for seat in hubs:
+        bits[seat // 8] |= 1 << seat % 8
+    return int.from_bytes(bits, "little")
 
 
 class Epoch:
