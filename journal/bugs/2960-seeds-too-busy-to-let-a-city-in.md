@@ -21,6 +21,8 @@ Each row is one simulated run through four slow seeds. A speed of 1 is a server'
 | 1,000 | 0.04 | 365 after 84 s | Formed in 66 s |
 
 Schedules 22000 to 22002, with `--boxes 140 --sleep`, gave the same replies, visits and receipts, byte for byte.
+Two halves of 280 boxes, joined by one box or by one pair, found each other as soon as before, to within the 2 s between looks.
+On real sockets and 7 cores, 1,000 boxes settled in 80 s, against 84 s before. Their seeds were no slower than the rest. **10,000 have not been played with the fix.**
 
 Phones send no such heartbeats, and the lab draws their seeds from all the boxes of a large network. A crowd of them at four seeds was not played.
 
