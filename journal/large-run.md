@@ -119,3 +119,6 @@ For the 300 s that the lab waits, all 10,000 missed some hubs. They took 180 cor
 | Without | 25 to 45% | Statuses, 43%. Heartbeats, 14%. Receipts, 12%. |
 
 A status was slow because it sorted the names of all missing hubs, to say why the box did not vouch. That had been added an hour before, and never tried on a long list.
+
+**The cause was [traced on one machine, and mended](bugs/2960-seeds-too-busy-to-let-a-city-in.md).** There 1,000 simulated boxes with slowed seeds stall as these did, and form with the mend.
+That leaves the first question whole, and no single machine holds more than 2,000 boxes. So it is tried once more, at the same size and by the same rules for giving up.
