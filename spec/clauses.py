@@ -104,7 +104,11 @@ CLAUSES: dict[str, tuple[type, Without, Size]] = {
         TWO,
     ),
     "a spell ends with its quorum": (Races, Without("heard_at + PRESENT_S", "heard_at + 6"), {}),
-    "a gap ends a spell": (Tables, Without("if not self.spell.lasts(now):", "if False:"), TWO),
+    "a gap ends a spell": (
+        Tables,
+        Without("now)\n        if not self.spell.lasts(now):", "now)\n        if False:"),
+        TWO,
+    ),
     "a start forgets the watermark": (
         Tables, Without(step="start"), tables("01", hubs=6, serve_s=30, faults=("restart",)),
     ),
