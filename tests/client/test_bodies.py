@@ -13,6 +13,7 @@ from hypothesis import strategies as st
 
 from hivewise import BadRequest, Observation
 from hivewise.api.encoding import encode
+from hivewise.api.questions import Route
 from hivewise.node.http import bodies
 from hivewise.node.http.server import MAX_UPLOADS
 from tests.client.town import http, trips
@@ -196,3 +197,9 @@ async def test_a_control_of_unknown_length_waits_for_no_upload(box, monkeypatch)
     finally:
         free.set()
         await uploads
+
+
+def test_a_route_names_no_field_that_the_app_left_alone():
+    """A node of 0.8.0 refuses one with `explain`, even if that is false."""
+    sent = json.loads(encode(Route(segments=[1], **ROUTE)))
+    assert sent == {"segments": [1], **ROUTE}

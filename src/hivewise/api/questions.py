@@ -40,7 +40,9 @@ class Question(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     mode: Mode = "car"
 
 
-class Route(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class Route(
+    msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True
+):
     """Give `segments` in the order of travel, or a `line`: an encoded polyline, or GeoJSON.
 
     Give the `time` of departure, or `arrive_by`. Either is HH:MM, or a full date and time.
@@ -61,6 +63,7 @@ class Route(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     mode: Mode = "car"
     totals_only: bool = False
     explain: bool = False
+    # Defaults are not sent, since a node of 0.8.0 refuses a field that it does not know.
 
     @property
     def allowed_ms(self) -> int:
