@@ -190,7 +190,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [two-boxes-backlog](two-boxes-backlog.md) | A thousand phones' first deposits at two boxes | |
 | [second-city](second-city.md) | 32,768 seats, and 10,000 boxes with sleeping phones | |
 | [what-grows](what-grows.md) | What grew among 2,000 to 10,000 boxes in one cell, and a collapse on one machine | |
-| [large-run](large-run.md) | The rehearsal, size and steps of a run of 10,000 boxes | |
+| [large-run](large-run.md) | Two tries at a run of 10,000 boxes, with its rehearsal, size and steps | |
 | [second-reading](second-reading.md) | Whether changed tests and checkers are as strict as before | |
 | [interface-speed](interface-speed.md) | Every interface beside 0.5.0 | |
 | [fair-rivals](fair-rivals.md) | Rivals with deposits, and this release beside 0.6.0 | |

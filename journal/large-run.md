@@ -1,7 +1,8 @@
 # The large run: its rehearsal, its size and its steps
 
 **The question.** Do 10,000 boxes on real clocks and sockets carry 100,000 legs a second for 500,000 phones, through `metropolis`'s faults and a loss of power?
-[It was tried, and the boxes did not form](#on-100-machines). This entry also says how to play it, and on how many machines.
+**The answer is no.** [In one try the boxes did not form](#on-100-machines), and [in the next they collapsed while phones joined](#the-second-try), so no question was ever asked.
+This entry also says how to play it, and on how many machines.
 
 **What one machine could not answer.** It holds the city's density with 160 boxes, and 2,000 boxes only with a fiftieth of their questions and under 8 ms of processor a second each.
 On 15 cores those collapse under faults, and [on 32 they keep every promise](what-grows.md#2000-boxes-again), with up to 28 cores busy. So 32 cores hold no more.
@@ -122,3 +123,24 @@ A status was slow because it sorted the names of all missing hubs, to say why th
 
 **The cause was [traced on one machine, and mended](bugs/2960-seeds-too-busy-to-let-a-city-in.md).** There 1,000 simulated boxes with slowed seeds stall as these did, and form with the mend.
 That leaves the first question whole, and no single machine holds more than 2,000 boxes. So it is tried once more, at the same size and by the same rules for giving up.
+
+## The second try
+
+`7479f1ce` ran on 100 new machines of 8 cores, for 214 core-hours. **The boxes formed, and then collapsed once about 285,000 phones had joined.** 0.7.0 had collapsed at about 250,000.
+
+| Time on the log, s | What happened | Boxes' cores | Packets a second |
+| ---: | --- | ---: | ---: |
+| About 65 to 215 | All boxes were let in, and heard each other. | Up to 385 | Up to 1.7 million |
+| 215 to 346 | About 1,000 never settled before `init`, and in the end nearly all said that they had not. That was not traced. | 180 | 960,000 |
+| 346 to 377 | Within 15 s of `init` all were settled and steady. They idled on 11 ms a second each. | 106 | 360,000 |
+| 377 to 659 | 1,000 phones joined each second. Up to a tenth of the boxes were labelling at a time. | 270 to 325 | 1.1 to 1.4 million |
+| 664 | Some processes, of phones as well as boxes, fell up to 0.9 s behind, and 188 boxes missed hubs. Why is not known. | 279 | 1.2 million |
+| 684 | Every box missed hubs or labelled. | 439 | 2.1 million |
+| 790 | The machines were full, and joins had fallen to under 200 a second. It was given up, about a minute later than step 4's rule allows. | 510 | Over 4 million |
+
+So a disturbance of a few seconds set off work that kept itself up, while the machines had started with about a third of their time to spare. That is [bug 902](bugs/902-collapsed-network-stays-down.md).
+One profile of 8 s, of the busiest machine, is flat: sending heartbeats 10%, taking them in 8%, packets with no session 9%, deposits given 6%, receipts 6%, and naming sides 5%.
+The log does not say which messages made up the further 3 million packets a second. **Counting them by kind is the first thing to add.**
+
+It was not traced on one machine, and whether the boxes recover once the joins stop was not seen. Nothing of the play was reached: the questions, the faults and the loss of power.
+The second question, of the brief's whole city, was to follow only a pass, and was not played.

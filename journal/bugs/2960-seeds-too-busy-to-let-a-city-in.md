@@ -26,6 +26,6 @@ On real sockets and 7 cores, 1,000 boxes settled in 80 s, against 84 s before. T
 
 Phones send no such heartbeats, and the lab draws their seeds from all the boxes of a large network. A crowd of them at four seeds was not played.
 
-**What failed.** Nothing.
+On 100 machines, [10,000 boxes then all heard each other](../large-run.md#the-second-try) after about 150 s.
 
 **Test.** `tests/scale/test_forming.py::test_a_slow_seed_lets_every_box_in`.

@@ -28,5 +28,9 @@ A box now [searches only its own 512 seats](../few-heartbeats.md), and sends und
 That is mended, and they form in about 75 s. But when 300 return at once they are swamped again, and stay so while faults go on. They have under 8 ms of processor a second each.
 [The journal](../what-grows.md#2000-boxes-again) has the runs and commands.
 
+On 32 cores the same 2,000 keep every promise.
+
+**It still shows at 10,000.** [On 100 machines](../large-run.md#the-second-try), a disturbance while 1,000 phones a second were joining left every box labelling or missing hubs within 20 s. Packets rose nearly fourfold, and were still rising two minutes later. That is not traced.
+
 **Test.** `tests/scale/test_bounded_pings.py` covers the pings, and `tests/scale/test_stays.py` the comings and goings. No test plays a size that shows the collapse.
 `tests/routing/test_spreading.py::test_half_busy_boxes_recover_under_load_from_having_lost_each_other` guards the recovery of 40.
