@@ -53,3 +53,40 @@ def test_an_idle_phones_answer_is_back_soon_after_its_keepers_are_restored(struc
         story.restore(box, backup) if struck else story.start(box)
     story.run(30)
     should(story.ask("f0", ROAD).node == "bob", "its answer is missing")
+
+
+@unless_spared("3000: a phone that restarts forgets a withdrawal which a keeper has missed")
+def test_a_keeper_that_missed_an_erase_has_it_from_a_phone_that_has_restarted(struck):
+    story = Town()
+    story.said_for(10, "ann")
+    box = story.keepers()[0]
+    heal = story.partition(box)
+    story.publish("ann", {ROAD: 0})
+    story.until_receipt("ann")
+    story.said_for(20, "ann")
+    if struck:
+        story.kill("ann")
+        story.start("ann")
+    story.said_for(5, "ann")
+    story.kill(*[other for other in story.all_boxes if other != box])
+    heal()
+    story.said_for(20, "ann")
+    should(story.ask(box, ROAD).node == "bob", "its erased answer is still served")
+
+
+@unless_spared("3001: a phone that wakes drops a new box's address, which waited in its socket")
+def test_an_erase_reaches_a_box_that_was_added_just_after_the_phone_fell_asleep(struck):
+    story = Town(3)
+    story.run(40)
+    just_checked_in(story, "ann")
+    if struck:
+        story.pause("ann")
+    story.add_box("new")
+    story.run(20)
+    story.pause("ann")
+    story.run(30)
+    story.partition("new", "ann")
+    story.resume("ann")
+    story.publish("ann", {ROAD: 0})
+    story.run(12)
+    should(story.ask("new", ROAD).node == "bob", "its erased answer is still served")
