@@ -434,7 +434,23 @@ No assertion changed. The tests in `tests/store` that use no real clock now draw
 
 | Schedule | Now | Why |
 | --- | --- | --- |
-| 21055 | Expected to fail, by `late_receipt` | Looser. A phone waits out a back-off before its first deposit at the boxes, and a cut then takes a keeper. That is traced under [bug 967](bugs/967-late-receipts.md), and the checker finds nothing else wrong. Nobody else checked that. |
+| 21055 | Expected to fail, by `late_receipt` | Looser. A phone waits out a back-off before its first deposit at the boxes, and a cut then takes a keeper. That is traced under [bug 967](bugs/967-late-receipts.md), and the checker finds nothing else wrong. |
 | 21169 | Must pass | Stricter. No fix was made to the wait that it showed, so it passes by its draws, and bug 967 stands. |
-| 21109 | Expected to fail, by `central_index` | Looser. A stand-in holds 6 of 24 contexts, just as [bug 1080](bugs/1080-stand-ins-are-a-central-index.md) had recorded for this seed. Its zones were counted again. Nobody else checked that. |
-| 21469 | Expected to fail, by `late_ready` and `late_receipt` | Looser. Five starts are late behind the crowd of [bug 1117](bugs/1117-stalling-boxes-start-late.md), and one receipt by 0.11 s, under [bug 967](bugs/967-late-receipts.md). Both are traced, and the checker finds nothing else wrong. Nobody else checked that. |
+| 21109 | Expected to fail, by `central_index` | Looser. A stand-in holds 6 of 24 contexts, just as [bug 1080](bugs/1080-stand-ins-are-a-central-index.md) had recorded for this seed. Its zones were counted again. |
+| 21469 | Expected to fail, by `late_ready` and `late_receipt` | Looser. Five starts are late behind the crowd of [bug 1117](bugs/1117-stalling-boxes-start-late.md), and one receipt by 0.11 s, under [bug 967](bugs/967-late-receipts.md). Both are traced, and the checker finds nothing else wrong. |
+
+## A reading of those, and of the last changes to routing
+
+Someone who wrote none of them played the four schedules on `7479f1ce`, and read the rest. No new mark covers a loss, a wrong answer or a missing label. The traces were read, and not made again.
+
+| Change | Verdict |
+| --- | --- |
+| 21469 | Looser, and as listed: five late starts and one late receipt. The judge excuses 25 more starts and 11 more receipts, of nodes that are paused again and again. Why two phones had no call open for 3 and 4 s is not traced. |
+| 21055 | Looser, and as listed: three late receipts. Its cause is traced, and a shorter pause that mends it is known but not shipped. |
+| 21109 | Looser, and as listed: one box holds 6 of 24 contexts. |
+| 21169 | Stricter. It passes. |
+| The store's seeded secrets | Sound. The story's `>` needs a draw that the rule does not promise, so the test was wrong, and no assertion changed. Draws within a test still differ. Each test now meets the same secrets in every run, so repeated runs no longer search for a bad one. `store/test_checkpoints.py` passes. |
+| A crowded hub ends bridges (bug 2960) | Sound, by reading. It does nothing on a list of 256 or fewer, leaves 16, and touches no neighbour's link or link on demand. Its test passes, and fails with the rule switched off. But that test lowers the 256 to 100, and few schedules draw over 256 boxes. |
+| The same, where a bridge is all that joins two groups | It goes by the guest's word alone. A guest whose own neighbours are all on its side can so lose such a bridge, if the hub has 16 others. It should then ping and dial again, and come last in the order. That case was not played. |
+| Seats that come as a list | The old and the new reading agree on 5,004 lists. The decoder bounds each seat, and so the memory. |
+| `describe` looks at 150 seats | Sound. It changes only which boxes a sentence names, and no cause or label. On a longer list, a flapping box is named only by its neighbours. Its tests pass. |
