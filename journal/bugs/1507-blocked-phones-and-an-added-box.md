@@ -34,5 +34,7 @@ It does not cover the window's length, which more check-ins would shorten. So th
 
 No proof can cover the rest. A phone that sent a packet every 20 s would have heard in this seed, and the promises do not forbid that.
 
+`961363 --most-boxes 20` shows the same remainder. A phone had 0.33 s between two cuts, and the one packet with the new address that was sent to it in that time was lost. The new box then pooled its replaced opinion twice, with a label.
+
 **Test.** `test_a_phone_hears_of_a_new_box_as_soon_as_its_entry_does` in `tests/sim/test_stranded_phones.py`.
 `tests/known/test_fresh_schedules.py::test_a_blocked_phone_s_change_reaches_the_box_that_was_added` is expected to fail.

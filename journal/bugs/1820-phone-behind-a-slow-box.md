@@ -10,6 +10,8 @@ In 25066 a box also gave a poorer answer with no label. That part is fixed.
 **Cause.** No handshake ends over a round trip of 3 s, so the phone gets no link. In 25066 `p6` dials `f6` at 35.8 s. It has no link until 49.5 s, just after the delay ends, and then has its receipts within a second.
 The other two have the same pair of faults, and their first late receipt is a blocked phone's.
 
+Its changes wait too. In `965147 --most-boxes 12 --sick` the slow box pooled an opinion that such a phone had replaced 12.5 s before, with a label.
+
 The label was missing though `f6` knew of the phone. Its nudges came from 41.2 s on, and its offer counted from 46.8 s. But only a box with a shut door passed such calls on to the keepers, and a slow box's door is open.
 
 **Fix.** For the label only. A hub whose round trip is over 1 s, and that a stranded phone keeps calling, marks every keeper as a shut door does. It also sends `TooSlow` with each heartbeat, since its epochs may be over when they arrive.

@@ -884,3 +884,4 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [2960](2960-seeds-too-busy-to-let-a-city-in.md) | The seeds are too busy with bridges to let a city in | fixed |
 | [3000](3000-a-restart-forgets-a-withdrawal.md) | A phone that restarts does not tell a keeper that missed its erase | open |
 | [3001](3001-a-waking-phone-drops-a-new-address.md) | A phone that wakes drops a new box's address, which waited in its socket | open |
+| [3002](3002-keepers-restored-while-already-needy.md) | A phone does not notice that its keepers were restored a second time | open |

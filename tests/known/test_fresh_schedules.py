@@ -67,3 +67,8 @@ def test_a_box_that_was_paused_during_an_erase_hears_of_it_from_the_phone():
 @known_issue("3001, a phone falls asleep as a box is added, and wakes with no other in reach")
 def test_a_woken_phone_s_change_reaches_the_box_that_was_added():
     should_not_show(with_sleep(drawn(962104)), "outdated_pool")
+
+
+@known_issue("3002, keepers are restored while a phone rests, and its zones were needy already")
+def test_a_phone_deposits_again_when_its_keepers_are_restored_a_second_time():
+    should_not_show(with_sleep(drawn(962519)), "unrecovered")
