@@ -198,6 +198,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [one-path](one-path.md) | One path for a phone's questions, sending twice, slow links and wakings | |
 | [flat-profiles](flat-profiles.md) | Small savings in a hub, a long trip and `observe`, and what stops each | |
 | [where-the-time-goes](where-the-time-goes.md) | What to speed up first, and 0.9.0 beside 0.8.0 on 1,000 processes | |
+| [figures-of-0-9-0](figures-of-0-9-0.md) | 0.9.0 beside 0.8.0, the first version and the rivals, and which targets hold | |
 | [release-audit](release-audit.md) | The audit of 0.7.0, with 20 and 132 boxes | |
 | [last-checks-of-0-8-0](last-checks-of-0-8-0.md) | Two audits of 0.8.0, and 5,000 fresh schedules | |
 | [last-checks-of-0-9-0](last-checks-of-0-9-0.md) | The audit of 0.9.0, and 5,000 fresh schedules | |
