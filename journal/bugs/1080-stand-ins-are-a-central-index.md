@@ -24,6 +24,7 @@
 | 21368 | The list grows to 20, which doubles each zone's keepers and moves nearly every zone. Two seconds later three boxes hold 18 or 19 of 36 zones, since they have their new ones and have yet to hand over the old. This is a cost of the winding, and no chance of the draw. | Zones are wound and unwound a few at a time. |
 | `22135 --most-boxes 40 --sleep` | The same, as a list falls from 40 to 39 during a cut. Nine seconds later a box has 16 contexts, seven of them in zones that it has yet to hand over. | Zones are wound and unwound a few at a time. |
 | `22329 --most-boxes 40 --sleep` | The same, twice: a list falls from 40 to 39, and is back at 40 after 13 s. Another 13 s later three boxes have 16 contexts each, 8 to 10 of them in zones that only the earlier lists gave them. Why the handover takes so long was not traced. An edition has reached only some boxes, these three among them, and a pull under another edition does not count, so it probably waits for that. | Zones are wound and unwound a few at a time. |
+| `961139 --most-boxes 20`, `964118 --most-boxes 20 --deposit-s 0` | A box's listed zones put it exactly at the cap. As an entry it also keeps a reply from another zone, to repeat it, and that context counts too. Its tables and its replies were read. It needs no fault. | Open |
 | Generated cities of 20 to 30 boxes | There was no fault. One box's zones lay together in the busy centre, and had 53% of the offers. | The city is wound round the ring. |
 
 **Fix.** As in the table. Of 29 of those seeds that were played again, four still failed. With one or two boxes on a side, [no fix is possible](../excuses.md#6-too-few-boxes-on-a-side-to-share-the-offers-1080).

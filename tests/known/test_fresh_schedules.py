@@ -72,3 +72,8 @@ def test_a_woken_phone_s_change_reaches_the_box_that_was_added():
 @known_issue("3002, keepers are restored while a phone rests, and its zones were needy already")
 def test_a_phone_deposits_again_when_its_keepers_are_restored_a_second_time():
     should_not_show(with_sleep(drawn(962519)), "unrecovered")
+
+
+@known_issue("3020, a box that has met no other box is restored during a cut")
+def test_a_box_that_was_ready_among_phones_is_ready_again_from_its_backup():
+    should_not_show(in_routes(963085), "late_ready")
