@@ -82,6 +82,7 @@ LESSONS = {
 }
 
 
+@pytest.mark.sweep(quick_every=7)
 @pytest.mark.parametrize("lesson", LESSONS)
 @pytest.mark.parametrize("out", [*LESSONS, "feedback"])
 def test_each_kind_of_feedback_is_taken_out_by_its_own_variant_alone(out, lesson, monkeypatch):

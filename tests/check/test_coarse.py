@@ -58,6 +58,7 @@ def play(tmp_path):
     return play
 
 
+@pytest.mark.sweep(quick_every=2)
 @pytest.mark.parametrize("deposit_s", [0, 3600])
 def test_with_no_bug_they_are_served_and_keep_every_promise(play, tmp_path, deposit_s):
     assert broken(play(deposit_s=deposit_s)) == []

@@ -103,6 +103,7 @@ def test_a_revocation_or_a_wipe_supersedes_a_deposit(run, action):
     assert faults(run.check()) == {"superseded": 2} | overdue
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize(
     ("at_s", "reason", "restarts", "revived"),
     [
@@ -136,6 +137,7 @@ def test_a_pool_holds_each_device_once_and_as_it_now_is(run):
     assert faults(run.check()) == {"pooled_twice": 1, "outdated_pool": 1, "revived": 1}
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize(
     ("events", "late"),
     [

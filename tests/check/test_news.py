@@ -205,6 +205,7 @@ def test_a_hub_whose_old_tables_came_back_has_forgotten_what_only_it_was_told(ru
     assert faults(run.check()).get("outdated_pool", 0) == overdue
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize(
     ("has_receipt", "with_it", "reason", "at_s", "breach"),
     [
@@ -231,6 +232,7 @@ def test_a_device_that_has_its_receipt_does_not_tell_a_hub_that_was_cut_off(
     assert faults(run.check()) == ({breach: 1} if breach else {})
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize(
     ("lost", "lost_s", "reason", "at_s", "breach"),
     [

@@ -99,6 +99,7 @@ def test_a_version_may_not_return_after_a_wipe(run):
     assert faults(run.check()) == {"reused_version": 1}
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize(
     ("path", "visits", "expected"),
     [
@@ -182,6 +183,7 @@ def test_an_ask_that_outlived_its_query_explains_a_young_repeat(run, fault, reac
     assert run.check()["warnings"]["unexplained_ask"]["count"] == warned
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize(
     ("answered_by", "reached", "at_s", "label", "warned"),
     [
@@ -423,6 +425,7 @@ def test_a_cut_off_expert_calls_for_a_label_for_two_minutes(run):
     assert report["good_share"] == 1 and report["labels"]["needless"] == 1
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize(
     ("path", "vouched_by", "missing"),
     [

@@ -153,6 +153,7 @@ def test_an_alias_that_spans_two_zones_is_caught(play):
     assert found == {"alias_links_zones"}
 
 
+@pytest.mark.sweep(quick_every=2)
 @pytest.mark.parametrize("made_for", [0, -1])
 def test_an_alias_is_resolved_wherever_it_is_met_first(play, tmp_path, made_for):
     zone = CITY.zone_of[ROUTE[made_for]]
@@ -173,6 +174,7 @@ def test_a_version_that_counts_or_tells_the_time_is_caught(play, monkeypatch):
     assert play() == {"version_not_opaque"}
 
 
+@pytest.mark.sweep(quick_every=2)
 @pytest.mark.parametrize(
     ("field", "finding"), [("count", "exact_count"), ("entropy", "figure_links_zones")]
 )

@@ -49,6 +49,7 @@ def play(tmp_path):
     return play
 
 
+@pytest.mark.long
 def test_no_offer_is_demanded_of_withheld_ends_nor_of_a_shifted_hour(play):
     assert play() == set()
 
@@ -58,11 +59,13 @@ def test_a_phone_that_hides_no_end_is_caught(play, monkeypatch):
     assert "end_shown" in play()
 
 
+@pytest.mark.long
 def test_a_later_erase_does_not_excuse_it(play, monkeypatch):
     monkeypatch.setattr(ends.Ends, "_hidden", lambda *_: ())
     assert "end_shown" in play(erased_s=END_S - 1)
 
 
+@pytest.mark.long
 def test_one_that_hides_only_where_its_trips_begin_is_caught(play, monkeypatch):
     hidden = ends.Ends._hidden
     monkeypatch.setattr(
@@ -71,6 +74,7 @@ def test_one_that_hides_only_where_its_trips_begin_is_caught(play, monkeypatch):
     assert "end_shown" in play()
 
 
+@pytest.mark.long
 def test_one_that_hides_a_single_road_is_caught(play, monkeypatch):
     monkeypatch.setattr(ends.Ends, "_hidden", lambda _, legs, reach_m: legs[:1])
     assert play() == {"end_barely_hidden"}

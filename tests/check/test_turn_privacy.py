@@ -33,6 +33,7 @@ def test_each_turn_needs_three_trips_and_its_own_figures_three_more(run, turns, 
     assert faults(run.check()) == ({"lone_turn": 1} if trips > 3 else {})
 
 
+@pytest.mark.sweep(quick_every=5)
 @any_detail
 def test_one_trip_may_not_change_a_turn_or_a_jam(run, detail):
     run.offer("b", 0.5, stops=STOPS)

@@ -53,6 +53,7 @@ async def test_every_sign_of_a_proxy_counts(box):
         assert status == (403 if headers in signs else 200), headers
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize(
     ("query", "body", "cause"),
     [
@@ -130,6 +131,7 @@ async def test_idle_connections_are_closed_one_after_another_on_a_loop_like_uvlo
     listener.close()
 
 
+@pytest.mark.sweep(quick_every=2)
 @pytest.mark.parametrize("way", ["ask", "trip"])
 async def test_a_far_node_is_told_to_reply_a_round_trip_sooner(town, box, monkeypatch, way):
     node, _ = box

@@ -69,6 +69,7 @@ async def test_a_reload_keeps_no_earlier_map_and_shows_its_warnings(town, box):
     assert [len(m.segments) for m in maps if len(m.segments) in (97, 93, 89)] == [89]
 
 
+@pytest.mark.sweep(quick_every=3)
 @pytest.mark.parametrize("name", ["token", "ask-token", "api-url"])
 async def test_a_damaged_small_file_is_named_or_written_anew(town, name):
     config, folder = town.configure("box"), Folder(town.folder / "box/data")
@@ -130,6 +131,7 @@ async def test_old_rows_wait_for_the_users_word_once_an_id_has_named_two_roads(t
     assert "3 stored" in (await hivewise_command(f"{command} --map segments.csv")).stdout
 
 
+@pytest.mark.long
 async def test_a_logs_own_map_finds_the_rows_that_0_8_0_erased(town, box, monkeypatch):
     """That release knew a road only by its id and its junctions, and the new map has neither."""
     path, command = town.folder / "segments.csv", "observe log.csv --config box/node.toml"

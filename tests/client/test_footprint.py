@@ -6,6 +6,8 @@ import os
 import subprocess
 import sys
 
+import pytest
+
 from hivewise import embed
 from hivewise.files.maps import read_map
 from hivewise.maps.mapfile import write_map
@@ -55,6 +57,7 @@ async def test_a_phone_loads_no_hub_code_and_opens_its_map_once(town, box):
     assert hubs == {"hivewise.routing.hub", "hivewise.routing.hub.messages"}
 
 
+@pytest.mark.long
 async def test_a_phone_copies_only_a_map_that_can_be_written_over(town, box):
     path, data = built_map(town), town.folder / "phone/data"
     for mode, copies in (0o644, 1), (0o444, 0), (0o444, 0), (0o644, 1):

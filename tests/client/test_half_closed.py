@@ -33,6 +33,7 @@ async def statuses(node, text):
     return list(map(int, re.findall(rb"(?:\A|[\]\n])HTTP/1\.[01] (\d+) ", said)))
 
 
+@pytest.mark.sweep(quick_every=2)
 @pytest.mark.parametrize("version", ["1.0", "1.1"])
 async def test_every_kind_of_call_gets_its_reply(box, version):
     node, client = box

@@ -24,6 +24,7 @@ async def test_an_app_may_lose_the_right_to_read_the_data_folder(town, box, monk
         assert (await client.status()).observations == 6
 
 
+@pytest.mark.sweep(quick_every=3)
 @pytest.mark.parametrize("first", ["unsent", "ended unsent", "answered unread"])
 async def test_a_deadline_that_passes_inside_the_app_is_no_silence_of_the_node(town, first):
     _, client = await town.spawn(town.configure("box"))

@@ -29,6 +29,7 @@ def observe(town):
     return observe
 
 
+@pytest.mark.sweep(quick_every=2)
 @pytest.mark.parametrize("source", ["", "--source van"])
 async def test_erased_rows_are_stored_again_only_on_the_users_word(town, box, observe, source):
     log = [(2, 0), (2, 0), (3, 1), (2, 2)]
@@ -47,6 +48,7 @@ async def test_erased_rows_are_stored_again_only_on_the_users_word(town, box, ob
 SHARED, EARLY, LATE = [(2, 10), (3, 11)], [(2, 20), (3, 21)], [(2, 30), (3, 31)]
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("options", ["", "--source b"])
 @pytest.mark.parametrize(
     ("one", "other"),
@@ -66,6 +68,7 @@ async def test_two_logs_that_share_rows_lose_none(box, observe, one, other, opti
     assert (await box[1].status()).observations == before + len(one) + len(other)
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("options", ["", "--source van"])
 @pytest.mark.parametrize(
     "again",

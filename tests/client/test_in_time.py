@@ -48,6 +48,7 @@ async def first(items):
     return (await eventually(check))[0]
 
 
+@pytest.mark.long
 async def test_a_node_that_speaks_but_is_too_slow_is_not_called_unavailable(box, stuck):
     _, client = box
     await client.connect()
@@ -57,6 +58,7 @@ async def test_a_node_that_speaks_but_is_too_slow_is_not_called_unavailable(box,
     assert ((await slow).reason, (await slow).path) == ("timeout", [])
 
 
+@pytest.mark.long
 @pytest.mark.skipif(sys.platform != "linux", reason="only Linux tells when a request came")
 async def test_an_http_deadline_counts_from_when_the_request_reached_the_machine(
     stuck, monkeypatch
@@ -99,6 +101,7 @@ async def test_the_margin_over_http_is_wide_and_grows_with_the_nodes_waits(
     asking.cancel()
 
 
+@pytest.mark.long
 async def test_a_node_that_becomes_starved_gives_up_on_a_question_in_flight(stuck, monkeypatch):
     node, given = stuck
     question = Question(2, "08:10", "rain", deadline_ms=4000)

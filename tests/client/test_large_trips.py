@@ -95,6 +95,7 @@ async def test_an_earlier_trip_goes_first():
         await resumed
 
 
+@pytest.mark.sweep(quick_every=2)
 @pytest.mark.parametrize("has_stops", [False, True])
 async def test_a_trip_whose_stops_would_make_it_late_is_refused_once_they_are_known(
     box, monkeypatch, has_stops

@@ -276,6 +276,7 @@ async def test_old_time_zone_rules_give_no_other_hour_s_time(
     await reply_that(lambda r: is_right(r) and (stored_first or is_vouched(r)), box, 1, MONDAY)
 
 
+@pytest.mark.sweep(quick_every=2)
 @pytest.mark.source
 @pytest.mark.parametrize("whole_trip", [False, True])
 async def test_today_turns_out_to_be_another_day_while_a_question_waits(
@@ -299,6 +300,7 @@ async def test_today_turns_out_to_be_another_day_while_a_question_waits(
     assert reply.outcome == "refusal", "the box knows that road on weekdays only"
 
 
+@pytest.mark.sweep(quick_every=2)
 @pytest.mark.source
 @pytest.mark.parametrize(("holiday", "outcome"), [(MONDAY, "refusal"), (FRIDAY, "answer")])
 async def test_a_holiday_is_learned_before_a_trip_s_legs_are_asked(
@@ -361,6 +363,7 @@ async def test_a_reply_that_overtakes_the_news_of_a_holiday_is_not_vouched_for(
         assert replies and reply.reason in ("catching_up", "no_route")
 
 
+@pytest.mark.sweep(quick_every=2)
 @pytest.mark.source
 @pytest.mark.parametrize(("time", "rounds"), [("08:30", 1), ("23:50", 2)])
 async def test_a_trip_that_learns_of_the_next_day_s_holiday_asks_nothing_twice(

@@ -52,6 +52,7 @@ def refuse_with(monkeypatch, refusal):
     monkeypatch.setattr(Peer, "ask", lambda *args: args[5](refusal))
 
 
+@pytest.mark.sweep(quick_every=3)
 @pytest.mark.source
 @pytest.mark.parametrize("reason", ["unknown", "catching_up", "expert_lost"])
 async def test_the_nearer_of_its_own_and_the_network_s_stands_in(town, monkeypatch, reason):

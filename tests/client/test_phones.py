@@ -19,6 +19,7 @@ from hivewise.routing.saved import Memory
 from tests.client.town import ASK, answered, eventually, http, trips
 
 
+@pytest.mark.long
 async def test_a_revoked_phone_is_not_told_to_retry(town, box):
     node, owner = box
     phone_node, phone = await town.start("phone", seeds=(node.peer,))
@@ -92,6 +93,7 @@ class Carrier:
             self._front.sendto(data, self._phone)
 
 
+@pytest.mark.sweep(quick_every=2)
 @pytest.mark.parametrize("event", ["network_changed", "woke"])
 async def test_a_notice_alone_makes_an_expert_reachable_at_its_new_address(
     town, event, monkeypatch

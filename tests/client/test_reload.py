@@ -13,6 +13,7 @@ from hivewise.cli.app import app
 from tests.client.town import MONDAY, answered, trips
 
 
+@pytest.mark.long
 async def test_unusable_credentials_keep_no_good_map_out(town):
     _, client = await town.start("box")
     before = (await client.status()).map_digest
@@ -52,6 +53,7 @@ async def test_a_reload_names_each_setting_that_needs_a_restart_and_applies_the_
     assert not (await client.reload()).warnings
 
 
+@pytest.mark.long
 async def test_a_reload_says_when_the_network_overrules_a_setting(town, box):
     _, phone = await town.start("phone", seeds=(box[0].peer,))
     await answered(phone)

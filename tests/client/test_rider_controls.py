@@ -246,6 +246,7 @@ async def test_a_command_that_could_be_misread_does_nothing(town, rider, words, 
     assert (await rider.status()).observations == 12 and len(await rider.shared()) == 2
 
 
+@pytest.mark.long
 async def test_adding_an_area_keeps_one_that_another_caller_adds_meanwhile(town, box, monkeypatch):
     node, rider = await town.start("ann", seeds=(box[0].peer,))
     home, work, store = Area(1000, 0, 10), Area(5000, 0, 10), node.device.archive.store

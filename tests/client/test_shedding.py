@@ -79,6 +79,7 @@ def test_a_node_that_stays_starved_is_sent_a_trickle():
     assert 1 <= admitted_each_second(dict.fromkeys(range(100, 900, 20), 0.1), 9)[-1] <= 3
 
 
+@pytest.mark.sweep(quick_every=3)
 @pytest.mark.parametrize(
     ("lag_s", "sent"), [(0.0, range(50, 51)), (0.029, range(50, 51)), (0.1, range(6, 40))]
 )

@@ -103,6 +103,7 @@ class Faulty(socket.socket):
         return super().recvmsg(*sizes)
 
 
+@pytest.mark.sweep(quick_every=2)
 @pytest.mark.real_clock
 @pytest.mark.parametrize("run", [loop.run, uvloop.run], ids=["own", "uvloop"])
 def test_send_errors_are_counted_and_the_next_query_succeeds(run, tmp_path, monkeypatch):

@@ -124,6 +124,7 @@ async def test_every_kind_of_event_is_played_and_no_promise_breaks(tmp_path):
     assert rows(run / "events.csv") == events
 
 
+@pytest.mark.long
 async def test_a_write_that_waits_for_the_disk_holds_up_no_event(tmp_path, monkeypatch):
     small_world(tmp_path / "world", devices=4, fog=2)
     loop, went_on = asyncio.get_running_loop(), []

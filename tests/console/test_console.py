@@ -149,6 +149,7 @@ async def test_a_retry_is_drawn_from_the_node_that_made_it():
     assert hops == [("phone-a", "fog-1"), ("phone-a", "fog-2"), ("fog-2", "phone-b")]
 
 
+@pytest.mark.long
 async def test_the_collector_leaves_the_offers_alone_while_the_load_runs(console):
     cluster, url = console
     async with asyncio.timeout(30):

@@ -70,6 +70,7 @@ def stop_as_0_7_0(town, **annals):
         shelf[ANNALS] = encode(replace(old, checked_by=one.checked_by, **annals))
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("intact", [True, False], ids=["first disks", "once wiped"])
 @pytest.mark.parametrize("after_s", [0, 1, 20])
 def test_they_take_over_zones_by_a_list_that_comes_with_the_upgrade(intact, after_s):

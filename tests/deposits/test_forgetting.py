@@ -34,6 +34,7 @@ def forget(town, boxes, how):
     town.run(265 if how == "shorter lease" else 15)
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("how", ["reinstall", "shorter lease"])
 @pytest.mark.parametrize("returns", ["from off", "from a cut", "in a power cut"])
 def test_an_erase_outlasts_the_memory_of_most_keepers(how, returns):
@@ -81,6 +82,7 @@ def test_a_table_with_nothing_to_cut_down_fetches_what_it_passed_over_before_it_
     assert town.says("f2", SPARE)[0] == "bob"
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("confidence", [0.9, 0.6], ids=["renewed", "changed"])
 @pytest.mark.parametrize("how", ["heal", "restarts", "many pages"])
 @pytest.mark.source
@@ -396,6 +398,7 @@ def test_a_zone_that_comes_late_to_half_of_its_keepers_may_have_had_receipts():
     assert town.status("f3").gauges["zones_catching_up"] == 1
 
 
+@pytest.mark.sweep(quick_every=2)
 @pytest.mark.parametrize("cut_off", [["f0"], []])
 def test_word_that_phones_know_the_new_boxes_is_no_word_that_the_old_ones_do(cut_off):
     town = Town(2)

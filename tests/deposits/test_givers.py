@@ -47,6 +47,7 @@ def test_an_entry_writes_to_one_keeper_and_does_not_say_who_the_phone_is():
     assert {town.says(box) for box in town.keepers()} == {("dan", None)}
 
 
+@pytest.mark.sweep(quick_every=3)
 @any_seed
 @pytest.mark.parametrize("fault", ["kill", "restart", "pause"])
 def test_the_receipt_comes_though_the_giver_fails_with_the_record_in_hand(seed, fault):
@@ -63,6 +64,7 @@ def test_the_receipt_comes_though_the_giver_fails_with_the_record_in_hand(seed, 
     town.until_receipt("dan", 8.4)  # before the phone would send it again
 
 
+@pytest.mark.sweep(quick_every=2)
 @pytest.mark.parametrize("lost", [Give, Given])
 def test_an_entry_that_hears_from_no_giver_gives_the_receipt_itself(lost):
     town = far_town()
@@ -98,6 +100,7 @@ def test_a_zone_is_labelled_while_its_keepers_have_no_time_for_a_first_deposit(m
     assert vouched_for(town.load(town.keepers(), [ROAD], 10, 2)) == {"dan"}
 
 
+@pytest.mark.sweep(quick_every=5)
 @any_seed
 @pytest.mark.parametrize("late_s", [0, 1, 2, 4])
 def test_the_wait_goes_with_the_record(seed, late_s):
@@ -152,6 +155,7 @@ def test_a_strained_entry_that_misses_the_others_waits_for_a_giver(monkeypatch):
     assert town.entries[0] not in {by for by, _, _ in letters(said, Store)}
 
 
+@pytest.mark.sweep(quick_every=2)
 @pytest.mark.parametrize("up_to", [0, 12])
 def test_a_deposit_may_have_one_zone_twice(monkeypatch, up_to):
     monkeypatch.setattr(errands, "OWN_GIVER_UP_TO", up_to)

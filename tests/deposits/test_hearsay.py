@@ -30,6 +30,7 @@ def without_boxes(seed, fault):
     return town, back
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("fault", ["cut off", "stopped"])
 @pytest.mark.parametrize("confidence", [0, 0.3], ids=["erased", "replaced"])
 @pytest.mark.parametrize("for_s", [1, 300])

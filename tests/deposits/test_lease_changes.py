@@ -17,6 +17,7 @@ def test_a_wiped_box_waits_out_the_longest_lease_that_it_hears_of():
     assert town.says("f2") == ("bob", "catching_up")
 
 
+@pytest.mark.long
 def test_a_phones_guess_at_its_past_gives_no_lease_to_a_network_with_no_deposits():
     town = Town(4, lease_s=0)
     town.restore("bob", town.backup("bob"))

@@ -23,6 +23,7 @@ def receipts(story, name, within_s=10):
     story.run_until(lambda: story.status(name).shared_s is None, within_s)
 
 
+@pytest.mark.sweep(quick_every=2)
 @pytest.mark.parametrize("kind", ["phone", "fog"])
 def test_a_restored_device_that_is_asked_live_withdraws_from_far_zones_too(kind):
     story = Story(Peer, city=grid_city(104))  # 2,704 zones
@@ -198,6 +199,7 @@ def test_a_phone_deposits_again_what_its_hub_says_may_be_gone_and_only_once():
     assert [by for by, _, one in said if isinstance(one, Deposit)] == ["ann", "bob"]
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("boxes", [2, 40])
 @pytest.mark.parametrize("round_trip_s", [0.6, 1.0])
 def test_a_phone_on_a_very_slow_link_can_still_erase(round_trip_s, boxes):

@@ -112,6 +112,7 @@ def test_a_side_whose_list_was_passed_over_does_not_vouch_a_month_later():
     assert town.says("f3") != ("bob", None)
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("how", ["running", "restarted", "one wiped", "upgraded"])
 def test_the_first_boxes_are_not_needed_once_they_have_seen_the_month_out(how):
     town = Town(3, lease_s=0)

@@ -105,6 +105,7 @@ def test_an_entry_that_is_a_live_phone_s_only_home_asks_it_for_the_keeper(freeze
     assert (asked.node, asked.degraded) == ("bob" if freezes else "ann", True)
 
 
+@pytest.mark.sweep(quick_every=5)
 @any_seed
 @pytest.mark.parametrize("expert", ["a box", "a phone"])
 @pytest.mark.parametrize("hop_limit", [8, 3])

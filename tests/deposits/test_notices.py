@@ -99,6 +99,7 @@ def test_it_is_only_for_its_modes_at_any_hour():
     assert town.says() == ("ann", None) and told(town) == {CLEAR}
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("fault", [Town.kill, Town.wipe, Town.pause, Town.partition])
 @pytest.mark.parametrize("among", [Town.keepers, Town.others])
 def test_it_outlives_its_box_and_ends_on_time_whatever_the_clocks_say(among, fault):
@@ -131,6 +132,7 @@ def test_it_outlives_a_power_cut_of_all_boxes_which_counts_toward_its_time():
     assert told(town, town.all_boxes) == {CLEAR}
 
 
+@pytest.mark.sweep(quick_every=3)
 @pytest.mark.parametrize("gap_s", [0.2, 0.4, 4.0])
 def test_a_new_box_that_says_it_has_caught_up_counts_as_a_disk(gap_s):
     """`init` comes before the last box has dated its disk, or after."""
@@ -179,6 +181,7 @@ def test_it_outlasts_the_lease_and_leaves_nothing_behind():
     assert b"notice 7" not in town.disks()
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("later", [CLEAR, 2.0])
 @pytest.mark.parametrize("is_cut_off", [False, True])
 def test_an_old_disk_brings_back_none_that_was_cleared_or_replaced(is_cut_off, later):

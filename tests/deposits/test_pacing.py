@@ -33,6 +33,7 @@ def sends(said):
     return Counter((by, record.zone) for by, one in batches for record, _ in one.records)
 
 
+@pytest.mark.sweep(quick_every=2)
 @pytest.mark.parametrize("confidence", [0, 0.4], ids=["all trips", "some trips"])
 def test_an_erase_overtakes_a_long_import_which_is_sent_once(confidence):
     story = city(60)

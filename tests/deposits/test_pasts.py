@@ -198,6 +198,7 @@ def test_a_box_that_learns_that_it_is_revoked_keeps_no_deposit():
     assert msgpack.encode(0.8) in town.disks()
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("ahead_s", [0, 20, 3600, -3600])
 def test_boxes_that_go_back_to_before_a_loss_do_not_take_it_for_word_of_that(ahead_s):
     town = Town(4)

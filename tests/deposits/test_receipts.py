@@ -16,6 +16,7 @@ def has_no_receipt(town, name):
     return town.status(name).shared_s is not None
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("lease_s", [86_400, 0])
 @pytest.mark.parametrize(("boxes", "sides", "dead"), [(2, 2, 0), (3, 3, 0), (6, 2, 1), (12, 3, 2)])
 def test_a_phone_gathers_it_from_sides_that_cannot_reach_each_other(

@@ -10,6 +10,7 @@ from tests.deposits.operator import sign
 from tests.deposits.town import ROAD, SPARE, Town
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("how", ["restore", "restore and hand", "wipe"])
 @pytest.mark.parametrize(("boxes", "switched_off"), [(2, False), (2, True), (5, False)])
 def test_receipts_come_though_every_box_in_reach_has_forgotten(boxes, switched_off, how):

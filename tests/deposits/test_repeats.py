@@ -131,6 +131,7 @@ def test_an_entry_that_has_just_started_repeats_nothing_labelled():
     assert not any(cache_of(town, entry)._passed_back.values())
 
 
+@pytest.mark.sweep(quick_every=2)
 @pytest.mark.source
 @pytest.mark.parametrize("at_keeper", [False, True])
 def test_a_repeat_takes_its_hub_few_calls(at_keeper, monkeypatch):

@@ -33,6 +33,7 @@ def start_and_withdraw_if_told(story):
     return told
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("was_running", [False, True])
 @pytest.mark.parametrize("off_s", [20, 3600])
 def test_a_change_to_an_old_image_does_not_outbid_a_forgotten_erase(was_running, off_s):

@@ -67,6 +67,7 @@ def test_replies_each_fit_a_packet_though_they_are_not_packed_or_pack_badly(legs
     assert 500 < max(sizes) <= 1138
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("asker", ["cat", "ann", "f1"])
 @pytest.mark.parametrize("live", [False, True])
 def test_each_leg_gets_the_reply_that_it_would_get_alone(asker, live):

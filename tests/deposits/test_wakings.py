@@ -25,6 +25,7 @@ def test_a_waking_takes_under_28_packets():
     assert len(packets) < 28
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("offset_s", OFFSETS_S)
 def test_an_offer_on_a_side_that_only_the_phone_reaches_is_never_passed_over(offset_s):
     """Clause (b), at the first moment at which it holds. Those boxes take no call, and the first
@@ -50,6 +51,7 @@ def test_an_offer_on_a_side_that_only_the_phone_reaches_is_never_passed_over(off
     assert asked.node == apart[0] or asked.degraded
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("offset_s", OFFSETS_S)
 def test_the_death_of_its_entry_costs_no_label(offset_s):
     town, entry, _ = woken_town()

@@ -43,6 +43,7 @@ async def two_maps(town, phones, published=False):
     return box, phone
 
 
+@pytest.mark.sweep(quick_every=2)
 @pytest.mark.parametrize("published", [False, True])
 async def test_each_call_is_in_the_ids_of_the_node_s_own_map(town, published):
     box, phone = await two_maps(town, RENUMBERED, published)
@@ -71,6 +72,7 @@ async def test_an_exit_is_translated_too(town):
     assert not trip.legs[0].reply.consensus.other_turn
 
 
+@pytest.mark.long
 async def test_a_road_that_the_network_lacks_is_no_other_road_and_counts_once_it_has_it(town):
     newer = {id + 1: road for id, road in ROADS.items()} | {1: (0, 1, 0, 0, 100, 30)}
     box, phone = await two_maps(town, newer)
@@ -85,6 +87,7 @@ async def test_a_road_that_the_network_lacks_is_no_other_road_and_counts_once_it
     assert (await ask(box, 1)).outcome == "refusal" and not (await phone.status()).warnings
 
 
+@pytest.mark.long
 async def test_an_id_that_the_boxes_give_to_a_longer_road_gets_none_of_a_phone_s_trips(town):
     box, phone = await two_maps(town, ROADS)
     await phone.observe(trips(5, 20) + trips(9))
@@ -95,6 +98,7 @@ async def test_an_id_that_the_boxes_give_to_a_longer_road_gets_none_of_a_phone_s
     assert (await ask(box, 5)).outcome == "refusal"
 
 
+@pytest.mark.long
 async def test_an_app_on_the_map_from_before_a_split_in_the_boxes_csv(town):
     write_map(town, "segments.csv", SPLIT)
     box, phone = await two_maps(town, ROADS)
@@ -134,6 +138,7 @@ async def test_a_phone_with_another_origin_answers_under_an_alias_that_it_lists(
     assert {row.segment: row.alias for row in await phone.shared()} == names
 
 
+@pytest.mark.long
 async def test_an_area_lies_where_the_app_s_own_map_has_it(town):
     _, phone = await two_maps(town, ELSEWHERE)
     await phone.observe(trips(10) + trips(40))
@@ -171,6 +176,7 @@ async def test_the_config_s_mode_is_for_observations_that_name_none(town):
     assert (await ask(client, 1)).nearby is None
 
 
+@pytest.mark.long
 async def test_a_new_map_frees_the_old_without_a_walk_over_every_object(town, box):
     node, client = box
     old = weakref.ref(node.device.city)
@@ -184,6 +190,7 @@ async def test_a_new_map_frees_the_old_without_a_walk_over_every_object(town, bo
         gc.enable()
 
 
+@pytest.mark.long
 @pytest.mark.source
 async def test_the_loop_turns_while_a_new_map_s_offers_are_made(town, monkeypatch):
     monkeypatch.setattr(depositing, "CONTEXTS_A_TURN", 10)

@@ -186,6 +186,7 @@ async def test_what_is_not_published_stays_the_boxes_own(town):
     await eventually(has_the_holiday)
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("fault", ["older", "cut short", "another authority's", "a map"])
 async def test_no_other_file_replaces_an_edition(town, box, fault):
     _, client = box
@@ -211,6 +212,7 @@ async def test_no_other_file_replaces_an_edition(town, box, fault):
     assert ["passed over" in warning for warning in status.warnings] == [fault == "older"]
 
 
+@pytest.mark.long
 async def test_an_edition_that_another_box_s_has_overtaken_is_no_cause_for_a_warning(town, box):
     node, client = box
     _, other = await town.start("other", seeds=(node.peer,), kind="fog")
@@ -220,6 +222,7 @@ async def test_an_edition_that_another_box_s_has_overtaken_is_no_cause_for_a_war
     assert not (await client.reload()).warnings
 
 
+@pytest.mark.sweep(quick_every=2)
 @pytest.mark.parametrize(
     "roads", [SPLIT, ROADS | {1: (1, 2, 100, 0, 100, 99)}], ids=["new roads", "only a new time"]
 )
@@ -250,6 +253,7 @@ async def test_a_phone_that_cannot_fetch_its_boxes_csv_says_why_it_is_cut_off(to
     assert not await warns(phone, "neither ask nor answer")
 
 
+@pytest.mark.sweep(quick_every=2)
 @pytest.mark.parametrize("roads", [SPLIT, JOINED], ids=["split", "joined"])
 async def test_a_route_over_retired_roads_keeps_its_legs_and_its_time(town, box, roads):
     _, client = box
@@ -290,6 +294,7 @@ async def test_a_resting_phone_calls_for_the_edition_when_its_app_names_a_new_ro
     assert (await ask(phone, 173)).outcome == "refusal"
 
 
+@pytest.mark.long
 @pytest.mark.source
 async def test_a_csv_is_read_once_and_no_node_s_loop_goes_over_a_whole_map(town, monkeypatch):
     """Either would make starts or replies late on a city's map."""

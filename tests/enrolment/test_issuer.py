@@ -212,6 +212,7 @@ def test_a_copy_of_the_folder_is_read_as_a_register_of_its_own(office, tmp_path)
         assert copy.id != office.register.id
 
 
+@pytest.mark.sweep(quick_every=2)
 @pytest.mark.parametrize("outage", [range(0), range(195, 570)])
 def test_a_link_outlasts_the_certificate_that_the_hub_showed(office, outage):
     """The phone's certificate is the authority's, so no renewal of its own makes it rekey."""

@@ -44,6 +44,7 @@ async def lose_register(city):
     await city.serve(city.service, (city.service / "enrolled.db").unlink)
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("ahead_s", sorted(set(WRONG_BY_S)))
 async def test_a_name_is_revoked_by_any_clock_and_with_no_register(city, ahead_s):
     van = await depositor(city)

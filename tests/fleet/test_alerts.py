@@ -47,6 +47,7 @@ def labelled_for_calendars(box, at):
     return sound(at) | {"differing_boxes": 1}
 
 
+@pytest.mark.sweep(quick_every=7)
 @pytest.mark.skipif(not shutil.which("promtool"), reason="needs promtool")
 @pytest.mark.parametrize(
     ("fault", "firing"),

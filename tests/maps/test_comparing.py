@@ -375,6 +375,7 @@ def test_through_any_exports_of_a_town_no_road_is_taken_for_another(seed):
         assert len(kinds) > 1 or len(kept) > 0.8 * len(truth), kinds
 
 
+@pytest.mark.sweep(quick_every=3)
 @pytest.mark.parametrize("seed", [1056, 1084, 1148])
 def test_roads_that_are_in_doubt_do_not_pass_for_split_ones(seed):
     grid = Grid(Random(seed))

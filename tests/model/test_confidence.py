@@ -162,6 +162,7 @@ def test_a_date_far_ahead_does_not_age_the_other_trips():
     assert Model.from_history(wrong, TODAY).estimates == Model.from_history(right, TODAY).estimates
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("spread", [0.1, 0.2, 0.5])
 @pytest.mark.parametrize("alike", [False, True])
 def test_routed_answers_are_calibrated_and_beat_a_random_devices(spread, alike):

@@ -115,6 +115,7 @@ async def said_and_true(street, seed):
     return trip, [[drive(street, random, *journey) for _ in roads] for journey in journeys]
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("name", STREETS)
 async def test_roads_and_routes_are_near_the_truth_and_intervals_cover_most_trips(name):
     runs = [await said_and_true(STREETS[name], seed) for seed in range(8)]

@@ -34,6 +34,7 @@ class Grid:
         return [(MORNING_S + draw.randint(0, spread_s), road, 20.0, 0, 0, False) for road in roads]
 
 
+@pytest.mark.sweep(quick_every=2)
 @pytest.mark.parametrize("spread_s", [0, 2])
 def test_a_log_of_many_roads_at_one_time_costs_little_for_each_row(spread_s):
     city = Grid(150)

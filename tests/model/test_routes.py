@@ -231,6 +231,7 @@ async def covered(road, riders, days, legs, mapped=False, plain=0, **marks):
     return fmean(t.low_s <= s <= t.high_s for t in said for s in real)
 
 
+@pytest.mark.sweep(quick_every=7)
 @pytest.mark.parametrize(("riders", "days"), [(1, 4), (4, 4), (20, 4), (1, 6)])
 @pytest.mark.parametrize("name", [name for name in ROADS_WITH_STOPS if name != "a ferry"])
 async def test_a_route_allows_for_lights_that_so_few_trips_cannot_show(name, riders, days):
@@ -242,6 +243,7 @@ async def test_that_does_not_make_an_ordinary_routes_interval_cover_everything(r
     assert 0.77 < await covered(Road(40, 0, (0, 0)), riders, days, legs=1) < 0.9
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize(
     ("name", "riders", "days", "legs"),
     [
@@ -320,6 +322,7 @@ async def test_a_route_allows_for_lights_that_are_mostly_red_in_a_city_of_steady
 UNSEEN = pytest.mark.xfail(strict=True, reason="a limit (80): a lone long wait must not show")
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize(
     ("riders", "days", "legs"),
     [(20, 7, 1), (20, 7, 5), (20, 7, 20)]

@@ -48,6 +48,7 @@ async def on_time_and_covered(days, riders, correlation, legs, lights=()):
     return on_time / 2000, covered / 2000
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("correlation", [0.2, 0.5, 0.7, 1])
 @pytest.mark.parametrize(
     ("days", "riders", "legs", "lights"),

@@ -133,6 +133,7 @@ def test_nor_does_it_count_while_the_roads_own_trips_go_on(idle_days):
     assert published(own + carried)[0].seconds == pytest.approx(40, rel=0.05)
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("kind", ROADS_WITH_STOPS)
 async def test_the_maps_marks_make_up_for_the_lone_stops_that_riders_hide(kind):
     cases = [score.with_stops(kind, (4, 4), 20, True, True, seed) for seed in range(5, 9)]

@@ -103,6 +103,7 @@ def test_days_that_are_alike_are_seldom_parted(share):
     assert sum(bool(one.weekdays) for one in every) <= 6
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("seed", range(6))
 def test_no_two_sets_of_published_days_differ_by_one_or_two_trips(seed):
     """Nor do any sums of them, from one step to the next. The trips come in order, or shuffled."""

@@ -286,6 +286,7 @@ def test_exits_keep_their_times_when_a_new_map_redraws_the_road(box):
     assert said == pytest.approx({8: 50, 23: 200}, rel=0.05)
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("is_timed_first", [False, True])
 @pytest.mark.parametrize("has_own_map", [False, True])
 @pytest.mark.parametrize("usual_s", [40.0, 190.0, 140.0])

@@ -64,6 +64,7 @@ async def test_the_command_gives_lists_and_clears_them_and_every_client_is_told(
     assert [one["segment"] for one in found["notices"]] == [3] and not found["unheard_zones"]
 
 
+@pytest.mark.long
 async def test_a_trip_meets_those_that_hold_when_it_reaches_their_roads(box):
     _, client = box
     await client.wait_until_ready()
@@ -90,6 +91,7 @@ async def test_a_trip_meets_those_that_hold_when_it_reaches_their_roads(box):
     assert "CLOSED, so take another route: segment 4" in await command(words)
 
 
+@pytest.mark.long
 async def test_it_is_beside_an_answer_from_trips_that_the_rider_withholds(town, box):
     node, client = box
     await client.wait_until_ready()
@@ -127,6 +129,7 @@ async def test_the_export_closes_and_slows_roads_while_they_hold(streets):
     assert during[1313, 1312] == after[1313, 1312]
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize(
     ("words", "cause"),
     [

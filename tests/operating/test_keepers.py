@@ -112,6 +112,7 @@ def test_a_retired_box_keeps_its_seat_until_the_fleet_shows_its_list_settled(tmp
     assert seats() == set("abc") and "--fleet" not in str(later.warnings())
 
 
+@pytest.mark.sweep(quick_every=3)
 @pytest.mark.parametrize("boxes", [8, 40, 300])
 def test_retire_refuses_a_step_that_leaves_a_zone_none_of_its_keepers(tmp_path, monkeypatch, boxes):
     monkeypatch.chdir(tmp_path)

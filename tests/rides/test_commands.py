@@ -86,6 +86,7 @@ async def test_a_file_that_is_refused_does_not_stop_the_others(box):
     assert "b.gpx: not valid GPX" in done.stderr and "c.csv: the fixes follow no" in done.stderr
 
 
+@pytest.mark.sweep(quick_every=2)
 @pytest.mark.parametrize(("filter", "erased"), [("--segment", 1), ("--journey", 8)])
 async def test_a_file_does_not_bring_its_erased_legs_back(box, filter, erased):
     async def ride(*more):

@@ -15,6 +15,7 @@ from hivewise.node.rides import store_ride
 from tests.rides.grid import START, ZIGZAG, drive, segments
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("seed", range(4))
 async def test_each_erase_takes_just_what_came_since_the_last(box, seed):
     device, kinds = box[0].device, ["ride", "observe", "erase"] * 3

@@ -31,6 +31,7 @@ def extract(path):
     return write_extract(path, {n: point for point, n in ids.items()}, ways, HOME)
 
 
+@pytest.mark.sweep(quick_every=2)
 @pytest.mark.parametrize("kind", ["phone", "fog"])
 async def test_its_trips_and_answers_stay_and_its_service_roads_are_timed(town, kind):
     path, new = shutil.copy(OLD_MAP, town.folder / "city.map"), town.folder / "new.map"

@@ -40,6 +40,7 @@ async def test_three_rides_make_an_answer_for_the_citys_hour(box):
     assert await client.erase(journeys=[ride.journey]) == 8
 
 
+@pytest.mark.sweep(quick_every=3)
 @pytest.mark.parametrize(("mode", "block_s"), [("bike", 28), ("bike", 50), ("walk", 140)])
 async def test_a_ride_with_no_mode_that_is_slow_all_the_way_is_no_cars(box, mode, block_s):
     _, client = box
@@ -71,6 +72,7 @@ async def test_a_ride_is_stored_once_in_whatever_form_it_comes_again(box):
     assert (await client.status()).observations == 8
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("order", [1, -1])
 @pytest.mark.parametrize("minutes", [-2, 58, 118], ids=["into it", "across", "out of it"])
 async def test_times_with_no_offset_go_on_through_the_hour_that_autumn_repeats(box, minutes, order):
@@ -176,6 +178,7 @@ async def test_a_phone_hides_a_stop_of_six_minutes_in_the_middle_of_a_ride(town)
     assert await phone.erase(journeys=[ride.journey]) == ride.stored == 27
 
 
+@pytest.mark.sweep(quick_every=2)
 @pytest.mark.parametrize("id", [None, "r-17"])
 async def test_a_ride_is_known_again_on_a_map_that_has_changed(city_map, box, id):
     _, client = box

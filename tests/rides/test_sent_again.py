@@ -37,6 +37,7 @@ def spans_s(town, name):
         return sorted(store.execute("SELECT time / 1e6, time / 1e6 + seconds FROM trips"))
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("seed", range(6))
 async def test_each_moment_of_a_ride_is_stored_once_under_any_editions(town, seed):
     random, path = Random(seed), town.folder / "city.map"
@@ -82,6 +83,7 @@ async def test_a_rides_name_is_of_no_use_to_someone_who_guesses_its_fixes(town, 
     assert len({(await node.ride(fixes)).journey for node in nodes}) == 2
 
 
+@pytest.mark.sweep(quick_every=2)
 @pytest.mark.parametrize("id", [None, "mine"])
 async def test_a_ride_of_release_0_7_0_is_known_on_a_later_map(town, monkeypatch, id):
     path, fixes = town.folder / "city.map", drive([(0.2, 0), (14.8, 0)], start=LONG_AGO)

@@ -43,6 +43,7 @@ def everyone_asks(story, seconds):
     return story.load(["asker", *named(story, "f")], ROADS, 40, seconds)
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize(("fog", "pause_s"), [(20, 3.5), (5, 9)])
 @any_seed
 @both_ways
@@ -93,6 +94,7 @@ def test_an_expert_that_once_had_no_answer_keeps_its_offer(seed):
     assert shares(story.load(named(story, "f"), [ROAD], 10, 2))["best"] == 1
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize(("fog", "reached"), [(4, 3), (4, 2), (4, 1), (12, 1)])
 @any_seed
 @both_ways
@@ -105,6 +107,7 @@ def test_an_expert_reaches_only_some_hubs(seed, fog, reached, deposit_s):
     assert shares(everyone_asks(story, 5))["best"] >= 0.98
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("cut_from", [["near"], ["near", "best"], ["best"]], ids=" and ".join)
 @any_seed
 @both_ways
@@ -149,6 +152,7 @@ def test_a_wiped_seed_does_not_take_its_network_for_new(seed, cut, deposit_s):
     assert shares(asked)["ann" if cut else "best"] and "ann" not in vouched_for(asked)
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("again", [None, Story.start, Story.wipe], ids=["stays", "restart", "wipe"])
 @pytest.mark.parametrize("expert", ["fog", "phone"], ids=["a hub on its side", "no hub"])
 @any_seed

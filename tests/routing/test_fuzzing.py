@@ -101,6 +101,7 @@ def test_no_message_in_any_state_raises_or_costs_a_reply(seed, fog, kind):
     assert not any(story.status(name).gauges["pending_queries"] for name in honest)
 
 
+@pytest.mark.sweep(quick_every=3)
 @pytest.mark.parametrize("liar", ["fog", "volunteer", "leaf"])
 @any_seed
 def test_every_kind_of_message_is_harmless_from_each_role_to_each(seed, liar):
@@ -184,6 +185,7 @@ def unreadable(garbler, random):
                 yield frame(0, b"\x91" + cast)
 
 
+@pytest.mark.sweep(quick_every=2)
 @pytest.mark.parametrize(("victim", "sender"), [("f0", "p0"), ("p0", "f0")])
 def test_undecodable_input_changes_only_a_counter(victim, sender):
     story = town(fog=2, phones=3, relay=False, deposit_s=0)

@@ -64,6 +64,7 @@ def test_a_long_deadline_outwaits_an_idle_radio(seed, boxes):
     assert asked.outcome.reason in (None, "catching_up")
 
 
+@pytest.mark.sweep(quick_every=3)
 @any_seed
 @pytest.mark.parametrize(("asker", "boxes"), [("f0", 1), ("bob", 1), ("bob", 8)])
 def test_an_idle_live_expert_on_a_mobile_link_answers_in_time(seed, asker, boxes):

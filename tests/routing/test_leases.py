@@ -70,6 +70,7 @@ def test_one_ask_renews_all_of_an_expert_s_answers_and_ages_count_from_it(seed):
         assert "ann" in one.visits or one.outcome.age_ms >= 1000 * (replied_s - latest_s) - 1.1
 
 
+@pytest.mark.sweep(quick_every=3)
 @pytest.mark.parametrize("fault", [Story.kill, Story.pause, Story.partition])
 @any_seed
 def test_no_answer_is_served_over_a_second_after_its_expert_was_last_heard(seed, fault):

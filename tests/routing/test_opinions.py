@@ -21,6 +21,7 @@ def experts(seed, deposit_s, fog, others, first_s, **settings):
     return story
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize(("others", "lie_s"), [(2, 480.0), (2, 12.0), (5, 150.0)])
 @pytest.mark.parametrize("fog", [1, 12])
 @any_seed

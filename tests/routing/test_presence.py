@@ -84,6 +84,7 @@ def formed(seed, seats=300):
     return hubs
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("graph", range(4))
 @any_seed
 @any_length

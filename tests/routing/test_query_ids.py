@@ -11,6 +11,7 @@ from tests.sim.town import (
 QUICK, SLOW = Story.context(7), Story.context(200)
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("gap_s", [0, 0.5], ids=["together", "in turn"])
 @pytest.mark.parametrize("askers", [("ann", "ann"), ("ann", "bob"), ("f0", "ann")], ids=" ".join)
 @pytest.mark.parametrize("boxes", [1, 12])

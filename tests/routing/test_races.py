@@ -114,6 +114,7 @@ def test_a_resend_that_is_read_after_its_query_is_forgotten_is_dropped():
     assert asked.visits.count("f0") == 1
 
 
+@pytest.mark.sweep(quick_every=2)
 @both_ways
 def test_a_zone_is_kept_even_when_it_is_the_whole_map(deposit_s):
     story = Story(Peer, city=grid_city(2), deposit_s=deposit_s)
@@ -187,6 +188,7 @@ def test_an_expert_that_wakes_to_old_packets_still_finds_that_its_links_have_end
     assert story.ask("p0", road("p4")).node == "p4"
 
 
+@pytest.mark.sweep(quick_every=7)
 @pytest.mark.parametrize("cut_s", [8.5, 10, 11.5, 13, 20])
 @any_seed
 @both_ways
@@ -253,6 +255,7 @@ def test_a_hub_that_floods_a_keeper_costs_it_bounded_work_and_memory():
     assert story.status("f0").gauges["records_kept"] == usual
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("seeds", [["f3"], ["f3", "f0", "f1", "f2"]], ids=["hearsay", "seeds"])
 @any_seed
 @both_ways
@@ -382,6 +385,7 @@ def test_an_expert_that_failed_is_waited_for_once_it_is_heard_again():
     assert story.ask("f0", road("p1")).node == "p1"
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("stall_s", [0.1, 1.0])
 @any_seed
 @both_ways

@@ -17,6 +17,7 @@ def forget_after(story, nat_s):
         story.devices[name].nat = Nat(nat_s)
 
 
+@pytest.mark.sweep(quick_every=5)
 @any_seed
 @pytest.mark.parametrize("nat_s", [15, 16, 20, 26, 60])
 def test_an_idle_live_expert_is_reached_however_soon_its_nat_forgets(seed, nat_s):
@@ -64,6 +65,7 @@ def test_the_first_answer_after_a_freeze_is_in_time_and_seldom_labelled(seed, fr
     assert sum(one.degraded for one in asked) <= 8
 
 
+@pytest.mark.sweep(quick_every=5)
 @any_seed
 @pytest.mark.parametrize("event", ["woke", "network_changed"])
 @pytest.mark.parametrize("hubs", [1, 3])
@@ -108,6 +110,7 @@ def test_it_is_still_reached_after_an_hour(nat_s):
     assert reached_share(story, rounds=20) == 1
 
 
+@pytest.mark.sweep(quick_every=2)
 @any_seed
 @pytest.mark.parametrize("nat_s", [15, 60])
 def test_an_expert_misses_few_asks_as_they_grow_rarer(seed, nat_s):

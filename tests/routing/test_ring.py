@@ -63,6 +63,7 @@ def keepers_of(seating, present, city=CITY):
     )
 
 
+@pytest.mark.sweep(quick_every=5)
 @any_size
 @pytest.mark.parametrize("city", [CITY, grid_city(2), grid_city(5)], ids=["256", "1", "9"])
 @any_seed

@@ -33,6 +33,7 @@ from tests.sim.town import (
 ONE_A_ZONE = [Story.context(32 * row + 2 * column) for row in range(8) for column in range(8)]
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("fog", [0, 2])
 @any_seed
 @both_ways
@@ -95,6 +96,7 @@ def test_a_device_certified_as_a_phone_gets_nothing_of_a_hub_s_whatever_it_claim
         assert not any(story.devices[name].alias_key in g.encode(message) for name in others)
 
 
+@pytest.mark.sweep(quick_every=2)
 @any_seed
 @both_ways
 def test_a_revoked_hub_is_dropped_by_hubs_and_phones_within_30_s(seed, deposit_s):

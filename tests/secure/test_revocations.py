@@ -59,6 +59,7 @@ def test_a_phone_is_given_only_the_revoked_hubs(authority, box, tmp_path):
     assert {serial for each in handed for serial in each.serials} == marks and len(marks) == 4
 
 
+@pytest.mark.sweep(quick_every=3)
 @pytest.mark.parametrize("seed", range(3))
 def test_two_nodes_come_to_agree_whatever_each_has_missed(authority, box, tmp_path, seed):
     rng, names = random.Random(seed), [f"d{number}" for number in range(50)]

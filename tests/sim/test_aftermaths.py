@@ -27,6 +27,7 @@ def after_every_box_is_wiped(road, deposit_s):
     return story
 
 
+@pytest.mark.sweep(quick_every=2)
 @both_ways
 def test_an_idle_expert_is_found_again_after_every_box_is_wiped(deposit_s):
     story = after_every_box_is_wiped(ROAD, deposit_s)
@@ -34,6 +35,7 @@ def test_an_idle_expert_is_found_again_after_every_box_is_wiped(deposit_s):
     assert shares(ask_for(story, "f0", 5))["ann"] >= 0.9
 
 
+@pytest.mark.sweep(quick_every=2)
 @both_ways
 def test_an_idle_expert_s_first_question_is_answered_after_every_box_is_wiped(deposit_s):
     story = after_every_box_is_wiped(Story.context(200), deposit_s)

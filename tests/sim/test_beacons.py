@@ -1,5 +1,7 @@
 """A phone that has asked stays in touch for half a minute, so that it knows which side it is on."""
 
+import pytest
+
 from hivewise.routing.messages import View
 from hivewise.routing.params import ACTIVE_S, GRACE_S
 from tests.sim.town import (
@@ -97,6 +99,7 @@ def test_what_a_phone_heard_just_before_a_freeze_shortens_the_silence_that_follo
     assert story.ask("rare", road("p1")).vouched
 
 
+@pytest.mark.sweep(quick_every=2)
 @any_seed
 @both_ways
 def test_the_loss_of_a_home_wakes_no_idle_phone_and_hides_none(seed, deposit_s):

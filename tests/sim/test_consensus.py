@@ -51,6 +51,7 @@ def test_the_consensus_follows_runners_up_that_change_alone(seed, deposit_s):
         assert reply.answer.estimate.seconds == 60 and reply.consensus.seconds > 63
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("context", [SPARE, LATER], ids=["answer", "nearby"])
 @pytest.mark.parametrize("how", ["erased", "suspended", "revoked"])
 def test_a_device_that_has_gone_stops_voting(seed, deposit_s, how, context):

@@ -45,6 +45,7 @@ def test_an_asker_and_an_expert_are_cut_off_with_homes_that_die(deposit_s, one_r
         assert "low" not in vouched_after_the_cut(seed, deposit_s, one_restarts), f"seed {seed}"
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize(
     ("cut", "homes_then"), [(True, "die"), (True, "restart"), (True, "stay"), (False, "die")]
 )

@@ -10,6 +10,7 @@ from tests.sim.town import any_seed, both_ways, revoke
 ROAD = Story.context(7)
 
 
+@pytest.mark.sweep(quick_every=5)
 @any_seed
 @both_ways
 @pytest.mark.parametrize("how", ["retired", "revoked"])

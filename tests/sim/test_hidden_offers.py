@@ -31,6 +31,7 @@ MAPS = {
 }
 
 
+@pytest.mark.sweep(quick_every=2)
 def test_an_offer_that_a_hub_kept_out_is_found_once_it_has_room(seed, deposit_s):
     story = town(seed, boxes=8, deposit_s=deposit_s)
     keepers, (door, *_) = hubs(story)
@@ -76,6 +77,7 @@ def mapped_town(seed, deposit_s, experts_map=None):
     return story
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("old", MAPS)
 def test_an_expert_with_another_map_is_asked(seed, deposit_s, old):
     story = mapped_town(seed, deposit_s, MAPS[old])
@@ -83,6 +85,7 @@ def test_an_expert_with_another_map_is_asked(seed, deposit_s, old):
     assert vouched_for(asked) == {"best"} and shares(asked)["best"] >= 0.98
 
 
+@pytest.mark.sweep(quick_every=2)
 def test_hubs_vouch_throughout_an_edition_that_turns_an_even_grid(seed, deposit_s):
     story, boxes = mapped_town(seed, deposit_s), [f"f{n}" for n in range(10)]
     for name in boxes:

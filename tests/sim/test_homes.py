@@ -128,6 +128,7 @@ def test_a_new_live_expert_reports_its_homes_together(seed):
     assert [len(record.homes) for record in records] == [HOMES]
 
 
+@pytest.mark.long
 @any_seed
 def test_an_idle_expert_that_cannot_reach_its_advised_homes_is_asked_through_others(seed):
     story = town(fog=12, phones=0, seed=seed, links="none", deposit_s=0)
@@ -174,6 +175,7 @@ def test_a_new_phone_s_deposit_waits_for_an_advised_home_that_is_slow(seed):
     assert len(set(sent_to(said, "ann", Deposit))) == 1 and entry_of(story, "ann") in kept_by
 
 
+@pytest.mark.sweep(quick_every=2)
 @any_seed
 @pytest.mark.parametrize("troubled", [False, True])
 def test_phones_that_start_before_most_hubs_still_gather_at_their_keepers(seed, troubled):

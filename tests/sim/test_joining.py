@@ -91,6 +91,7 @@ def test_a_newcomer_at_an_expert_s_old_address_inherits_none_of_its_offers(depos
     assert "newcomer" not in [story.resolve(node, context) for context, node in entries]
 
 
+@pytest.mark.sweep(quick_every=2)
 @both_ways
 def test_an_expert_behind_a_nat_is_reached_after_any_idle_time(deposit_s):
     story = town(relay=False, deposit_s=deposit_s)

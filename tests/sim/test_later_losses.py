@@ -51,6 +51,7 @@ def test_each_resting_phone_is_recalled_when_the_one_before_it_leaves(deposit_s)
     assert [(seed, name) for seed, name, node in recalls(deposit_s) if name != node] == []
 
 
+@pytest.mark.sweep(quick_every=2)
 def test_the_only_home_of_a_recalled_phone_gets_its_answer_from_behind_six_lost_experts(deposit_s):
     story, agent = resting_at_one_agent(1, deposit_s)
     go(story, deposit_s, *VANS)

@@ -76,6 +76,7 @@ def test_an_edition_goes_out_under_load_with_no_restart_and_labels_only_new_road
         assert replies(story, ["rider", "f0"], FAR) == {("van", None)}
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("edition", [NEW, MOVED], ids=["rebuilt", "another origin"])
 @pytest.mark.parametrize("who", ["van", "rider", "hubs"])
 def test_nodes_on_different_editions_ask_and_answer_about_a_shared_road(
@@ -113,6 +114,7 @@ def test_a_phone_that_rested_through_an_edition_is_answered_on_its_first_questio
     assert asked.node == "van" and asked.vouched
 
 
+@pytest.mark.sweep(quick_every=5)
 @any_new_road
 @pytest.mark.parametrize(("lagging", "lag_s"), [("entry", 20), ("keeper", 20), ("keeper", 5)])
 def test_an_offer_for_a_road_that_one_hub_lacks_is_never_vouched_past(
@@ -149,6 +151,7 @@ def test_a_keeper_that_restarts_after_an_edition_does_not_vouch_past_an_offer_fo
     assert replies(story, [keeper], REBUILT) == {("van", None)}
 
 
+@pytest.mark.sweep(quick_every=2)
 def test_an_offer_for_a_retired_road_reaches_the_keepers_that_still_have_it(seed, deposit_s):
     story = town(seed, deposit_s, 4)
     entry = entry_of(story, "van")
@@ -161,6 +164,7 @@ def test_an_offer_for_a_retired_road_reaches_the_keepers_that_still_have_it(seed
     assert refused.answer is None and refused.nearby is None
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("entry", ["f0", "f3"], ids=["new entry", "old entry"])
 def test_experts_on_a_road_as_it_was_hide_none_on_the_road_as_it_is(seed, deposit_s, entry):
     """There are more of them than a row needs for a cut-off, for long enough to set one."""
@@ -233,6 +237,7 @@ def test_an_opinion_by_an_outdated_calendar_is_not_pooled(seed, deposit_s):
 # Maps that were not built one after the other
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("other", FOREIGN)
 @pytest.mark.parametrize(("who", "reason"), [("van", "unknown"), ("rider", "no_route")])
 def test_a_foreign_phone_s_ids_are_not_used_until_it_has_the_boxes_map(

@@ -40,6 +40,7 @@ def test_a_wiped_box_gives_up_its_place_in_the_consensus(deposit_s, wiped):
     assert {one.outcome.consensus.experts for one in asked[1:]} == {4}
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("seed", [1, 2, 3])
 def test_a_wiped_phones_new_key_is_never_pooled_with_its_old_one(deposit_s, seed):
     story, boxes = Story(Peer, seed=seed, deposit_s=deposit_s), [f"f{n}" for n in range(8)]

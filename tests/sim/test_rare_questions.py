@@ -32,6 +32,7 @@ def test_a_new_offer_joins_the_consensus_of_rare_questions_after_a_cut():
     assert all(one.outcome.consensus.experts == 2 for one in asked[1:])
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("changed_s", [-10, -1, 9, 20])
 def test_no_opinion_outlives_a_change_that_was_made_around_a_cut(changed_s):
     """The time of the change is counted from the heal."""

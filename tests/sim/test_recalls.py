@@ -62,6 +62,7 @@ def test_the_next_answers_if_the_best_has_gone_too(seed, deposit_s):
     assert is_answered_by_the_best(story)
 
 
+@pytest.mark.sweep(quick_every=2)
 def test_a_phone_that_is_linked_for_its_questions_answers(seed, deposit_s):
     story = held_back(seed, [0.8], deposit_s=deposit_s)
     story.load(["r0"], [Story.context(9)], 1, 5)
@@ -102,6 +103,7 @@ def test_a_runner_up_answers_though_its_agent_has_restarted(seed, deposit_s):
     assert is_answered_by_the_best(story)
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("nat_s", [20, 30])
 @pytest.mark.parametrize("after_s", [4, 12])
 @pytest.mark.parametrize("how", ["leave", "kill"])

@@ -43,6 +43,7 @@ def test_a_phone_that_is_back_from_a_cut_learns_of_the_boxes_that_were_added(see
     assert_answers(story, "ann", at="new0")
 
 
+@pytest.mark.long
 @any_seed
 def test_an_idle_phone_learns_that_a_box_has_moved(seed):
     story = town(seed, boxes=8)

@@ -292,6 +292,7 @@ def test_one_hot_question_fills_none_of_its_five_experts(live):
     assert min(at[n] - at[n - 200] for at in times for n in range(200, len(at))) >= 1
 
 
+@pytest.mark.sweep(quick_every=2)
 def test_a_device_that_advertises_and_does_not_deliver_gives_no_answers(live):
     story = town(**live)
     story.publish("p3", {SPARE: 0.7})

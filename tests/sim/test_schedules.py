@@ -199,6 +199,7 @@ def test_a_run_is_judged_though_its_editions_have_roads_that_the_world_lacks(tmp
     assert not wrongs(942057, tmp_path)
 
 
+@pytest.mark.sweep(quick_every=2)
 @both_ways
 def test_a_breach_that_a_known_issue_accounts_for_is_counted_under_its_name(tmp_path, deposit_s):
     phones = tuple(f"p{n}" for n in range(8))

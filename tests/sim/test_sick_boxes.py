@@ -28,6 +28,7 @@ def sick_town(seed, sickness, boxes=4):
     return town, box, [name for name in town.all_boxes if name != box]
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("sickness", SICKNESSES)
 def test_answers_are_vouched_for_beside_a_sick_box(seed, sickness):
     town, _, well = sick_town(seed, sickness)
@@ -95,6 +96,7 @@ def slow_town(seed, delay_s, has_ticket, boxes=4):
     return town, well
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("boxes", [4, 8])
 @pytest.mark.parametrize(("delay_s", "has_ticket"), [(0.5, False), (1.5, True), (2.0, True)])
 def test_every_asker_labels_for_a_phone_that_a_slow_box_cannot_let_in(

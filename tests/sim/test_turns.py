@@ -16,6 +16,7 @@ def junction(seed, deposit_s, turners):
     return crowd([left] * turners + [ahead] * 2, seed=seed, deposit_s=deposit_s, boxes=5)
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("turners", [18, 50])
 def test_two_who_go_straight_on_give_their_own_time_among_many_who_queue(seed, deposit_s, turners):
     story = junction(seed, deposit_s, turners)
@@ -25,6 +26,7 @@ def test_two_who_go_straight_on_give_their_own_time_among_many_who_queue(seed, d
         assert outcome.reason is None
 
 
+@pytest.mark.sweep(quick_every=2)
 def test_each_reply_in_a_rush_is_pooled_for_its_own_exit(seed, deposit_s):
     story, asked, rate = junction(seed, deposit_s, 18), [], 400
     askers, draw = named(story, "p"), story.random.choice

@@ -24,6 +24,7 @@ def test_willing_phones_on_another_edition_cost_no_labels(seed, first):
     assert all(one.vouched for one in story.load(phones, [*map(road, phones)], 2, 2 * GRACE_S))
 
 
+@pytest.mark.sweep(quick_every=2)
 @either_first
 def test_phones_with_another_map_than_the_boxes_do_not_keep_answers_labelled(seed, first):
     story, larger = town(fog=2, phones=4, seed=seed), CityMap(larger_city().segments.values())

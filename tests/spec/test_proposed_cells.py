@@ -10,6 +10,7 @@ from spec.checks import check
 from spec.shipped import SOURCES
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("model", SIZES, ids=lambda model: model.__name__)
 def test_no_order_of_faults_breaks_the_proposal(model):
     assert check(model, SIZES[model][0]).counterexample is None

@@ -40,6 +40,7 @@ def test_nothing_is_withdrawn_for_a_first_stop_on_a_daily_route(phone):
     assert 25 in roads_of(store) and shown(store) == before and not published
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("hour", [8, 14])
 @pytest.mark.parametrize("order", ["route first", "errands first", "together", "leg by leg"])
 def test_the_road_of_an_end_answers_only_by_the_trips_that_passed(phone, tmp_path, hour, order):

@@ -65,6 +65,7 @@ def test_a_source_is_found_in_the_whole_name_that_an_earlier_format_kept(start, 
     assert stored_ids(data) == {"fleet/vans/t"}
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("is_phone", [False, True])
 @pytest.mark.parametrize("column", ["id", "source", "journey", "mode", "exit", "copy", "clock"])
 @pytest.mark.parametrize("value", ["CAST({} AS BLOB)", "CAST(x'ff' AS TEXT)"])

@@ -15,6 +15,7 @@ def drive(store, n, seconds, time):
     add(store, seconds + n % 5 / 4 + n / 1000, time=time)
 
 
+@pytest.mark.sweep(quick_every=2)
 @pytest.mark.parametrize("restarts", [True, False])
 def test_trips_from_a_clock_that_was_ahead_do_not_come_back(start, restarts):
     store = start(today=DAYS[39].date())
@@ -28,6 +29,7 @@ def test_trips_from_a_clock_that_was_ahead_do_not_come_back(start, restarts):
         assert n < 59 or shown(store)[ROAD].seconds > 22
 
 
+@pytest.mark.sweep(quick_every=2)
 @pytest.mark.parametrize("is_off", [True, False])
 def test_nor_do_they_after_the_node_was_off_for_over_a_week(start, is_off):
     store = start(today=DAYS[39].date())
@@ -55,6 +57,7 @@ def test_a_clock_that_is_a_year_behind_does_not_turn_an_answer_back(start):
         assert shown(store)[ROAD].seconds > 22
 
 
+@pytest.mark.sweep(quick_every=3)
 @pytest.mark.parametrize("weeks", [0, 4, 8])
 def test_nor_does_one_that_is_weeks_behind_when_the_road_is_learned_again(start, weeks):
     days = [MORNING + timedelta(n // 5 * 7 + n % 5) for n in range(100)]
@@ -115,6 +118,7 @@ def test_trips_from_an_app_whose_clock_was_ahead_do_not_come_back(start, struck)
             should((seconds := shown(store)[ROAD].seconds) > 22, f"it says {seconds} s")
 
 
+@pytest.mark.sweep(quick_every=2)
 @unless_spared("a node that was off for so long has seen the dates of a clock put right (244)")
 def test_misdated_trips_do_not_come_back_after_as_long_off_as_the_clock_was_ahead(start, struck):
     store = start(today=DAYS[39].date())

@@ -156,12 +156,14 @@ def recovered(story, folder):
     return max((fmean(found(secret, *pair) for secret in SECRET) for pair in pairs), default=0)
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("story", FORGETTING)
 def test_subtraction_does_recover_trips_from_a_fine_grid(story, tmp_path, monkeypatch):
     monkeypatch.setattr(cells, "rounded", lambda e: replace(e, mean=round(e.mean, 2)))
     assert recovered(story, tmp_path) > 0.8
 
 
+@pytest.mark.sweep(quick_every=7)
 @pytest.mark.parametrize("story", FORGETTING + REMEMBERING)
 def test_subtraction_does_no_better_than_guessing_the_typical_time(story, tmp_path):
     typical = [fmean(log(o.seconds) for o in trips) for trips in zip(*FIRST, strict=True)]

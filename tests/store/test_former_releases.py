@@ -67,6 +67,7 @@ def assert_whole(store, former, without=()):
     assert found == pytest.approx(expected, rel=0.03)
 
 
+@pytest.mark.sweep(quick_every=5)
 def test_it_opens_with_every_trip_and_control(former, start, tmp_path):
     for _ in ("converted", "again"):
         assert_whole(store := start(stamp=tmp_path / "keys/controls-stamp"), former)

@@ -112,6 +112,7 @@ STORIES = {
 }
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("sources", [(None, None), ("van", "van"), (None, "van")], ids=str)
 @pytest.mark.parametrize("story", STORIES)
 def test_a_doubtful_log_is_refused_and_counts_exactly_once_its_map_is_told(

@@ -204,6 +204,7 @@ def restore(how, backup, app):
     RESTORES[how](backup, app)
 
 
+@pytest.mark.sweep(quick_every=7)
 @pytest.mark.parametrize("how", RESTORES)
 def test_every_way_of_restoring_fails_closed(app, start, stop, tmp_path, how):
     backup = shutil.copytree(app, tmp_path / "backup")
@@ -217,6 +218,7 @@ def test_every_way_of_restoring_fails_closed(app, start, stop, tmp_path, how):
         assert not is_original(app / "data/memory")
 
 
+@pytest.mark.sweep(quick_every=7)
 @pytest.mark.parametrize("how", RESTORES)
 def test_a_restore_that_undid_only_trips_is_seen_too(app, start, stop, tmp_path, how):
     backup, phone = shutil.copytree(app, tmp_path / "backup"), partial(start, stamp=app / "stamp")

@@ -309,6 +309,7 @@ def test_a_missed_erase_waits_only_for_the_store_that_missed_it(
     assert (store.count, store.wishes.pending) == (4 if is_exchanged else 3, ())
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("filters", [{"segments": [1]}, {"area": HOME}], ids=str)
 @pytest.mark.parametrize("length_m", [200.0, 201.0])
 @pytest.mark.parametrize("is_built", [False, True])

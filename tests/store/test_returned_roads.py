@@ -33,6 +33,7 @@ def behind(store):
     return set(counted_in(store._stored.model.cells[ROAD])) if ROAD in shown(store) else set()
 
 
+@pytest.mark.sweep(quick_every=7)
 @pytest.mark.parametrize("published", [3, 4, 5, 6, 20])
 @pytest.mark.parametrize("waiting", [0, 1, 2])
 def test_no_later_answer_is_one_or_two_trips_from_its_last(start, returned, published, waiting):

@@ -117,6 +117,7 @@ def test_an_erase_that_waited_keeps_the_usual_spread(start, restarts, has_prior)
     assert shown(start()) == before
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("restarts", [False, True])
 @pytest.mark.parametrize("has_prior", [False, True])
 @pytest.mark.parametrize("meanwhile", ["erase", "midnight", "trips"])
@@ -487,6 +488,7 @@ def test_sharing_can_be_switched_off_and_on_without_a_small_step(store, start):
     assert shown(store) == before
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("seed", range(5))
 def test_publications_alone_keep_a_reader_in_step_with_the_disk(start, seed):
     random, store, today = Random(seed), start(), TODAY

@@ -207,6 +207,7 @@ def test_what_is_left_of_a_row_has_no_label_and_differs_from_device_to_device(st
     assert len(one) == 16 and one.isdisjoint(other)
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("seed", range(4))
 def test_a_counters_growing_logs_add_just_the_rows_that_are_new(start, city, seed):
     """Its rows differ only by road, hour, source and count, and the ids move along its street."""
@@ -260,6 +261,7 @@ def erase_one_road(request, start, data, monkeypatch):
         assert not (data / "erased-map").read_bytes()
 
 
+@pytest.mark.sweep(quick_every=7)
 @pytest.mark.usefixtures("erase_one_road")
 @pytest.mark.parametrize(
     "maps",
@@ -395,6 +397,7 @@ def test_a_clock_that_leaps_a_week_and_back_keeps_out_a_trip_of_the_erases_own_d
     assert start().add([[AFTERNOON]])[0] == STORED
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.usefixtures("at_noon")
 @pytest.mark.parametrize("days_later", [None, 0, 1, 9])
 @pytest.mark.parametrize("erases_again", [False, True])

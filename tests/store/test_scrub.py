@@ -90,6 +90,7 @@ def stale_bytes(content):
     return sum(len(page[a:b].strip(b"\0")) for page in pages for a, b in scrubbing._unused(page, 0))
 
 
+@pytest.mark.sweep(quick_every=2)
 @pytest.mark.source
 @pytest.mark.parametrize("is_refused", [False, True])
 def test_a_large_file_is_blanked_in_slices_whatever_is_stored_between(

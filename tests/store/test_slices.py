@@ -64,6 +64,7 @@ def test_a_start_does_not_wait_for_a_relearning_which_outlasts_restarts(filled, 
     assert finish(store) == filled
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("slices", range(6))
 def test_observations_that_come_between_slices_count_and_make_no_small_step(
     filled, new_release, start, slices
@@ -78,6 +79,7 @@ def test_observations_that_come_between_slices_count_and_make_no_small_step(
         assert add(store, 97, segment=segment)
 
 
+@pytest.mark.sweep(quick_every=3)
 @pytest.mark.parametrize("seed", range(3))
 def test_a_kill_loses_no_step_whose_cells_were_not_yet_logged(start, stop, data, tmp_path, seed):
     random, store, seen = Random(seed), start(), []

@@ -62,6 +62,7 @@ def named(name):
     return replace(trip(60, id=id), source=source or None)
 
 
+@pytest.mark.sweep(quick_every=7)
 @pytest.mark.parametrize("in_one_call", [False, True])
 @pytest.mark.parametrize("erased", [0, 1])
 @pytest.mark.parametrize("order", [1, -1])

@@ -206,6 +206,7 @@ def test_a_fleet_may_turn_it_off_and_stored_trips_are_covered_when_it_is_on(phon
     assert roads_of(phone(hide_ends=False)) == set(ROUTE)
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("seed", range(4))
 @pytest.mark.parametrize("may_wait", [0, 4])  # two that moved, and two new ones
 def test_neither_order_nor_pieces_nor_a_restart_change_what_is_hidden_or_its_hour(

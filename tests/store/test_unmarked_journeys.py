@@ -98,6 +98,7 @@ def test_later_trips_do_not_prolong_its_wait(phone, set_clock):
     assert store.held_back == 30
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("behind_s", [600, 3600, 7200, 43_200, 10**7, 1.79e9])
 @pytest.mark.parametrize("sent", [unmarked, under_way, list])
 def test_legs_that_come_at_their_own_pace_wait_though_the_apps_clock_is_behind(

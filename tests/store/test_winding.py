@@ -5,6 +5,7 @@ import pytest
 from tests.store.winding import play
 
 
+@pytest.mark.sweep(quick_every=3)
 @pytest.mark.parametrize("seed", range(3))
 def test_a_short_life(tmp_path, seed):
     play(tmp_path, seed, steps=20)

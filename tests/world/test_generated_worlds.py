@@ -207,6 +207,7 @@ def test_churn_replaces_a_twentieth_a_minute_and_stopped_phones_are_silent():
             assert not ((mine_s > since_s) & (mine_s < at_s)).any()
 
 
+@pytest.mark.sweep(quick_every=2)
 @pytest.mark.parametrize(("scenario", "experts"), [("stadium", 1), ("stadium-shared", 5)])
 def test_half_of_a_stadiums_questions_go_to_five_segments(scenario, experts):
     figures = busiest(generate(scenario, 100, rate=100), 5)
