@@ -2,22 +2,28 @@
 
 The independent test of 0.7.0 left 153 scripts that show its bugs on real processes. They are not part of the project.
 We ran them on a compiled wheel of `6aa3a856` in a fresh venv, which is from before the release's last changes. Up to a dozen ran at once on two or three cores, beside compilers. Their controls were not run.
-None showed a loss. **One failed, with a withdrawal that came late.**
+None showed a loss. Three were run again later on cores of their own, on a compiled `a65c56d5`, and passed. **One of those shows [receipts that are just late](bugs/2980-a-large-withdrawal-has-late-receipts.md).**
 
 | Outcome | Scripts |
 | --- | ---: |
 | Passed unchanged, at the first try | 132 |
 | Passed unchanged, at the second | 4 |
 | Passed with a change to the set-up | 13 |
-| Failed | 1 |
-| Not finished, for lack of time: `keepers_freeze_every_fifty_seconds`, `midnight_stalls_every_keeper` | 2 |
+| Passed unchanged, on cores of their own | 3 |
 | Left out, since it needs 102 processes: `popular_road_forgets_running_phones` | 1 |
 
-## The failure
+## On cores of their own
 
-In `big_van_is_slow_to_withdraw`, a van with 40,000 roads stops sharing. After 15 s, 10 of 200 roads were still answered with no label. The receipts were all there by 19 s, where 10 are promised.
-Its six nodes and their links shared two cores, and the script asks for four. An earlier try on crowded cores could not set itself up, and nor could 0.8.0 on the same two cores: a batch of its deposits had no receipts after 30 s.
-So we do not know whether the product or the machine is at fault. Run it on four free cores, beside 0.8.0.
+The rest of the machine was full.
+
+| Script | Cores | What we saw |
+| --- | ---: | --- |
+| `big_van_is_slow_to_withdraw` | 4 | None of 200 roads was answered 15 s after a van with 40,000 stopped sharing. |
+| `keepers_freeze_every_fifty_seconds` | 4 | The slowest of 2,898 replies took 0.04 s, and 897 were labelled `catching_up`. By our mistake, the vans that started after its first seconds ran uncompiled. |
+| `midnight_stalls_every_keeper` | 2 | The slowest of 392 replies took 0.08 s. |
+
+The van's script had failed on two crowded cores, with 10 of 200 roads still answered and no label. An earlier try there could not set itself up, and nor could 0.8.0.
+The 17 to 19 s that it prints for the receipts say little, since it first looks for them after 15 s. In two more runs we watched for them, and the last came after 9.9 s on four cores and 10.3 s on two. Both runs passed.
 
 ## Second tries
 
@@ -71,3 +77,9 @@ Of the changelog's tables we did not try: a network with no `init`, a loss that 
 
 `make demo` passed from a fresh clone, and a demo ran from an install by a git URL. Uninstalling 0.8.0 and installing `./box` in its venv gave a compiled 0.9.0.
 For `make demo`, the install took 50 s of processor, and the compile and the demo 433 s. It had printed nothing meanwhile, since the compiler ran inside a quiet pip. `make test` was not timed from a fresh clone.
+
+## The time of `make test`
+
+Its tests had grown to 1,399 s of processor, on 30 busy cores. So 28 tests became long, and 160 that have several cases now keep only some of them quick. CI still runs every case, but those no longer run a second time uncompiled.
+It then took **9 minutes 49 s on two cores**, in one run, with the rest of the machine full. Its 7,146 tests took 566 s of that, and 890 s of processor.
+The clone was already installed and compiled. A first run does both too, and so takes over 10 minutes on two such cores.

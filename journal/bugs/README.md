@@ -882,6 +882,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [2840](2840-a-phone-that-was-lately-strained-sends-no-pleas.md) | A slow phone whose entry was lately strained sends no pleas | fixed |
 | [2860](2860-caught-up-before-the-disk-says-so.md) | A new box says that it has caught up before its disk does | fixed |
 | [2960](2960-seeds-too-busy-to-let-a-city-in.md) | The seeds are too busy with bridges to let a city in | fixed |
+| [2980](2980-a-large-withdrawal-has-late-receipts.md) | A withdrawal from very many zones has late receipts | open |
 | [3000](3000-a-restart-forgets-a-withdrawal.md) | A phone that restarts does not tell a keeper that missed its erase | open |
 | [3001](3001-a-waking-phone-drops-a-new-address.md) | A phone that wakes drops a new box's address, which waited in its socket | open |
 | [3002](3002-keepers-restored-while-already-needy.md) | A phone does not notice that its keepers were restored a second time | open |
