@@ -4,7 +4,7 @@
 
 **Found by:** the random schedules, with more boxes than they had been played with
 
-**How it showed.** In `23179 --sleep --routes`, 29 of 40 boxes returned with old disks, and the run ended with 405 good answers of 428. With no cap on boxes, `22139 --sleep`, `23199 --sleep --routes` and `24359 --deposit-s 0` also ended poorly. Those three were not traced.
+**How it showed.** In `23179 --sleep --routes`, 29 of 40 boxes returned with old disks, and the run ended with 405 good answers of 428. With no cap on boxes, `22139 --sleep`, `23199 --sleep --routes` and `24359 --deposit-s 0` also ended poorly. Those three were not traced. `962801 --most-boxes 20 --sleep` was, and ended with 131 good answers of 136.
 
 **Cause.** Every poor answer was labelled, and lacked one idle phone's offer. Its entry was restored, and thereby forgot where to call it. Of the last 25 misses, 17 were in a zone whose six keepers were all restored, so no box had the deposit. In the other zone three of six were. They had fetched it again within a second, but may not serve it: it could have been erased, with a receipt from just their lost disks. The three that had kept running served it with a label. The phone deposited again when it next asked, 38 s later. Its check-in was due within a minute.
 

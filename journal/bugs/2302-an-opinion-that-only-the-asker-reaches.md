@@ -11,7 +11,7 @@ While that box had the best offer the replies were labelled. Once a phone had a 
 
 `6b7bccaa` gives the same five replies. There the schedule passed only because the same keeper pooled that box once after the block had ended, which clears the warning.
 
-The fresh schedules 961364 and 961499 (`--most-boxes 20`) and 965169 (`--most-boxes 12 --sick`) each lack such a box too, in 13 to 28 replies.
+The fresh schedules 961364 and 961499 (`--most-boxes 20`) and 965169 and 965189 (`--most-boxes 12 --sick`) each lack such a box too, in 4 to 28 replies.
 
 **Fix.** None was built. The asker could fetch the opinion, as it does a better answer that a keeper names. But it would then have to pool, or send the opinion back, and the keeper would have to trust it.
 
