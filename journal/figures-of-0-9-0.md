@@ -58,7 +58,8 @@ There was time for only the first seed on 0.8.0, and for no rival.
 | Withheld, core-seconds | 4, 5, 3 | 46 |
 
 No promise broke. The misses last about 5 s from the loss. **This is far below the [99.7 to 99.9%](where-the-time-goes.md#when-12-of-the-20-boxes-die) that both versions had on three other seeds.**
-0.8.0 fell too, so the seed matters, perhaps by which boxes die. That is not traced, and 0.8.0 was not run on the worst seed.
+0.8.0 fell too, so the seed matters, perhaps by which boxes die. That is not traced, and is kept with bug 972.
+The worst seed does the same with `--simulate 4`, where processors are no limit: 87.1% good, and 71% in the worst 5 s. 0.8.0 has 77.4 and 51% there.
 
 ## The squeezed blackout
 
