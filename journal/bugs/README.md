@@ -886,4 +886,5 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [3000](3000-a-restart-forgets-a-withdrawal.md) | A phone that restarts does not tell a keeper that missed its erase | open |
 | [3001](3001-a-waking-phone-drops-a-new-address.md) | A phone that wakes drops a new box's address, which waited in its socket | open |
 | [3002](3002-keepers-restored-while-already-needy.md) | A phone does not notice that its keepers were restored a second time | open |
+| [3003](3003-a-box-ignores-a-seeds-roster.md) | A box ignores another box's address when a seed phone gives it | open |
 | [3020](3020-a-box-that-met-only-phones-restarts.md) | A box that has met only phones is not ready after a restart | open |
