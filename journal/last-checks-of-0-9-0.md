@@ -83,9 +83,82 @@ These were chosen before any was played. None has small cells, since [several ce
 
 | First seed | Count | Options of `bench.schedules` |
 | ---: | ---: | --- |
-| 960000 | 1,000 | None, so up to 140 boxes |
+| 960000 | 1,000 | None. They draw up to 284 boxes, and 105 of them over 100. |
 | 961000 | 750 | `--most-boxes 20` |
 | 962000 | 1,000 | `--most-boxes 20 --sleep` |
 | 963000 | 1,000 | `--most-boxes 20 --sleep --routes` |
 | 964000 | 1,000 | `--most-boxes 20 --deposit-s 0` |
 | 965000 | 250 | `--most-boxes 12 --sick` |
+
+**43 failed, on `7479f1ce`, where the aim is at most 10.** That is 9, 6, 10, 7, 4 and 7 of the rows above. For 0.8.0, whose schedules had at most 20 boxes, 33 failed.
+Every schedule gave a verdict, and none crashed. None of the 43 has a missing label or a lost observation. Seven served an answer or opinion that had been replaced or erased, each time with a label or in a refusal.
+
+A cause is *traced* if the packets or the nodes' state show it. It is *matched* if the faults in force and the times fit a known bug, and the packets were not followed to the cause.
+Each seed takes the options of its row above. No failure was mended, and five are new bugs: 3000 to 3003, and 3020.
+
+### Replaced answers, and missed ones
+
+| Seeds | Breach | Cause | Bug | Evidence |
+| --- | --- | --- | --- | --- |
+| 962015 | `superseded` | A box was paused during an erase, and woke as all others paused. The phone had restarted, and so forgotten its withdrawals. | 3000 | Traced |
+| 962104 | `outdated_pool` | A waking phone dropped a new box's address as stale, and then reached no box for 72 s. | 3001 | Traced |
+| 962923 | `outdated_deposit`, `outdated_pool` | Two boxes were added on two sides of a cut. One ignored the rosters that named the other, so they met 28 s late. | 3003 | Traced |
+| 961363 | `outdated_pool` | The one packet with a new box's address was lost between two cuts. The second left the phone with that box alone. | 1507 | Traced |
+| 961679 | `outdated_pool` | Two boxes were added on two sides of a cut, and then cut off together. They never met. | Limit 86, though the judge does not excuse it | Matched. That nobody there knew both is inferred. |
+| 965147 | `outdated_pool`, `late_receipt` | The phone reached only a box with a round trip of 3 s. | 1820 | Traced |
+| 962863 | `outdated_deposit`, `outdated_pool`, `late_receipt` | As a cut healed, the phone and the box that had its change lost 60% of their packets for 14 s. | 967 | Matched. It passes without the loss. |
+| 962519 | `unrecovered` | Six of eight keepers were restored while a phone rested. Its views did not change, so it did not deposit again. | 3002 | Traced |
+| 962801, 963945 | `unrecovered` | Most keepers were wiped or restored while the expert was idle. | 1119 | Traced |
+| 961364, 961499, 965169, 965189 | `unpooled_offer` | Replies lack the opinion of a box that the askers reached, and the keeper did not. | 2302 | Matched |
+
+### Late receipts
+
+| Seeds | Late by up to | Cause | Bug | Evidence |
+| --- | ---: | --- | --- | --- |
+| 960240, 961400 | 3.0 s | Most boxes lose 60% of their packets for 14 s. | 967 | Matched. Each shrinks to that burst. |
+| 960568, 960659, 960761, 960829, 962332, 963220, 963763 | 4.4 s | The depositor or its keepers lose as much, mostly beside a cut, a pause or starving. | 967 | Matched |
+| 960688, 962088, 964543 | 0.6 s | A receipt is due after a cut, while other boxes are cut off again and again. | 967 | Matched |
+| 962646 | 0.4 s | There is no box. One of the phones that are hubs is restored just after a cut. | 967 | Matched, loosely |
+| 965016, 965154, 965160 | 4.8 s | The phone reaches only a box with a round trip of 3 s. | 1820 | Matched. Each shrinks to that pair of faults. |
+| 963517 | 8.6 s | A box is added beyond a cut. A later side has five boxes, which is two thirds of the old seven, but not of the new eight. The judge goes by the old list, as the run records the new one only after the heal. | None. The judge is probably wrong. | The boxes' views show the new list. That they wait for its two thirds is inferred. |
+| 965133 | 17.5 s | Of three boxes one has left, and the other two are blocked from each other. One of those is retired, and two are added. Receipts come once the first is back. | None yet | **Cause not found.** It shrinks to the leaving, the block and the retiring. |
+
+### Late starts
+
+| Seed | Ready after | Cause | Bug | Evidence |
+| --- | ---: | --- | --- | --- |
+| 963085 | 7.2 s | A box that had met only phones is restored during a cut. | 3020 | Traced |
+| 963531 | 21.5 s | A wiped phone's only running seed was wiped too, and the other three boxes are paused. The phone has its link after 0.6 s, and is ready once they resume. | Limit 79, which the judge excuses for a cut but not for a pause | Matched. It shrinks to those two faults. |
+| 960439 | 6.0 s | Two wiped phones start in a crowd, among 130 boxes at a twentieth of a core. | 1117 | Matched |
+
+### A box with over its share of the offers
+
+All are `central_index`, and bug 1080. In each, the box's tables and kept replies were read, and compared with what the list gave it.
+
+| Seeds | Cause | Evidence |
+| --- | --- | --- |
+| 961139, 964118 | Its listed zones put it exactly at the cap, and one reply that it keeps to repeat takes it over. | Traced. This cause is new. |
+| 960419, 960559, 964628 | On a small side of a cut, it has one to three contexts in zones that no list gave it. | Matched. That it stands in for them is inferred. |
+| 962429, 963239 | The same, 2 s and 6 s after a heal. | Matched |
+| 964414 | A list falls from 20 to 19 during a cut. After 41 s, two boxes have eight and nine contexts in zones that only the earlier list gave them. | Matched |
+
+### What the judge excused
+
+These breaches fall under [limits that it knows](excuses.md), and fail no schedule. A schedule can be in several rows.
+
+| Limit | Breach | Breaches | Schedules |
+| --- | --- | ---: | ---: |
+| A new list that two thirds of the old one have yet to hear of | `late_receipt` | 4,170 | 104 |
+| 79, a new device with no seed in reach | `late_ready` | 447 | 211 |
+| 84, phones with nobody to dial | `poor_stable_period` | 45 | 39 |
+| 86, a box that a phone has not heard of | `outdated_pool` | 39 | 6 |
+| | `outdated_deposit` | 22 | 4 |
+| | `late_receipt` | 10 | 2 |
+| | `outdated_nearby` | 1 | 1 |
+| | `poor_stable_period` | 1 | 1 |
+| 968, a change that had no way to that hub | `superseded` | 198 | 16 |
+| | `poor_stable_period` | 6 | 6 |
+| 1080, offers that lie in one box's listed zones | `central_index` | 48 | 30 |
+| 1080, too few boxes on a side to share the offers | `central_index` | 26 | 21 |
+| 1117, a node that is paused again and again | `late_receipt` | 38 | 11 |
+| | `late_ready` | 15 | 10 |
