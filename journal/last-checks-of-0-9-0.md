@@ -94,7 +94,7 @@ These were chosen before any was played. None has small cells, since [several ce
 Every schedule gave a verdict, and none crashed. None of the 43 has a missing label or a lost observation. Seven served an answer or opinion that had been replaced or erased, each time with a label or in a refusal.
 
 A cause is *traced* if the packets or the nodes' state show it. It is *matched* if the faults in force and the times fit a known bug, and the packets were not followed to the cause.
-Each seed takes the options of its row above. No failure was mended, and five are new bugs: 3000 to 3003, and 3020.
+Each seed takes the options of its row above. No failure was mended, and six are new bugs: 3000 to 3003, 3020 and 3021.
 
 ### Replaced answers, and missed ones
 
@@ -121,7 +121,7 @@ Each seed takes the options of its row above. No failure was mended, and five ar
 | 962646 | 0.4 s | There is no box. One of the phones that are hubs is restored just after a cut. | 967 | Matched, loosely |
 | 965016, 965154, 965160 | 4.8 s | The phone reaches only a box with a round trip of 3 s. | 1820 | Matched. Each shrinks to that pair of faults. |
 | 963517 | 8.6 s | A box is added beyond a cut. A later side has five boxes, which is two thirds of the old seven, but not of the new eight. The judge goes by the old list, as the run records the new one only after the heal. | None. The judge is probably wrong. | The boxes' views show the new list. That they wait for its two thirds is inferred. |
-| 965133 | 17.5 s | Of three boxes one has left, and the other two are blocked from each other. One of those is retired, and two are added. Receipts come once the first is back. | None yet | **Cause not found.** It shrinks to the leaving, the block and the retiring. |
+| 965133 | 17.5 s | Of three boxes one has left, and the other two are blocked from each other. One of those is retired, and two are added. Receipts come once the first is back. | 3021 | **Cause not found.** It shrinks to the leaving, the block and the retiring. |
 
 ### Late starts
 

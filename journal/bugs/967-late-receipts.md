@@ -120,7 +120,7 @@ In 21055, on `c12b9825`, the phone spends those 2.25 s on a back-off. It has bee
 The cut ended at 519.24 s, and at 521.6 s it has links to boxes, which take deposits. New terms need a new number, and that waits a second for each repeat, up to three. So it deposits at 524.51 s.
 Another cut takes away the keeper f2 at 524.52 s. The giver passes it over from 528.4 s, and three receipts come at 531.35 s, 2.1 s late. The phone's state and the giver's were read.
 The pause lets keepers confirm the last number. But that number was only of offers, which the phone does not give to boxes, so here it gains nothing.
-With a pause of one second on coming back to boxes, the receipts come at 522.6 s and the seed passes. That change is not shipped, since the other schedules have not been played with it.
+With a pause of one second on coming back to boxes, the receipts come at 522.6 s and the seed passes. That change, `ddcc8786`, is not shipped, since the other schedules have not been played with it.
 
 ## The missing label of 20385
 

@@ -888,3 +888,4 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [3002](3002-keepers-restored-while-already-needy.md) | A phone does not notice that its keepers were restored a second time | open |
 | [3003](3003-a-box-ignores-a-seeds-roster.md) | A box ignores another box's address when a seed phone gives it | open |
 | [3020](3020-a-box-that-met-only-phones-restarts.md) | A box that has met only phones is not ready after a restart | open |
+| [3021](3021-late-receipts-after-a-retiring-in-a-block.md) | Receipts wait for a box that has left, after another is retired behind a block | open |

@@ -6,6 +6,7 @@ import pytest
 
 from bench.schedules import play
 from hivewise.lab.sim.schedules import Schedule
+from hivewise.lab.sim.sickly import with_sickness
 from hivewise.lab.sim.sleepy import with_sleep
 from tests.known.issues import known_issue, should
 
@@ -82,3 +83,8 @@ def test_a_box_that_was_ready_among_phones_is_ready_again_from_its_backup():
 @known_issue("3003, a box ignores the roster of a seed phone that it has dialled")
 def test_two_boxes_that_were_added_in_a_cut_meet_through_a_seed_phone():
     should_not_show(with_sleep(drawn(962923)), "outdated_deposit", "outdated_pool")
+
+
+@known_issue("3021, a box is retired while one is away and the other two are blocked")
+def test_receipts_do_not_wait_for_a_box_that_left_before_a_retiring():
+    should_not_show(with_sickness(drawn(965133)), "late_receipt")
