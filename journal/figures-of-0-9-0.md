@@ -61,6 +61,24 @@ No promise broke. The misses last about 5 s from the loss. **This is far below t
 0.8.0 fell too, so the seed matters, perhaps by which boxes die. That is not traced, and is kept with bug 972.
 The worst seed does the same with `--simulate 4`, where processors are no limit: 87.1% good, and 71% in the worst 5 s. 0.8.0 has 77.4 and 51% there.
 
+## Busy boxes lost
+
+Here new is `67e9a7df`, the release's last source, on a third machine. In each turn 0.8.0 ran, then the new code, and then Kademlia.
+
+```sh
+python -m bench.compare --designs hivewise kademlia --scenarios boxes-lost --rates 10000 --seconds 20 --seed 29421   # to 29423
+```
+
+| | New | Old | Kademlia |
+| --- | --- | --- | --- |
+| Good, % | 98.85, 97.87, 97.16 | 97.10, 96.81, 94.88 | 99.20, 98.80, 99.17 |
+| In the worst 5 s, % | 97.0, 94.8, 93.2 | 93.0, 92.7, 89.4 | 97.9, 97.0, 97.8 |
+| p50, ms | 58, 59, 59 | 63, 62, 65 | 49, 49, 49 |
+| p99, ms | 310, 283, 291 | 300, 296, 304 | 236, 329, 229 |
+| Cores | 10.8, 11.5, 11.7 | 10.3, 10.2, 10.5 | 5.5, 5.4, 6.0 |
+
+The new code is better than 0.8.0 on each seed, but reaches the aim of 97% in the worst 5 s on only one. Neither broke a promise. Labels were not counted.
+
 ## The squeezed blackout
 
 ```sh
@@ -155,4 +173,4 @@ These are of the new code alone, on each benchmark's own seeds, which are not fr
 | A ninefold surge, simulated | 80% | 67% | No |
 | Labels after losing 60% of boxes, simulated | Under 10% | 5.3% at worst, but these boxes are not busy | Not shown for busy ones |
 
-Not run on this code: `boxes-lost`, `no-fog`, the whole `blackout-60`, any rival at a high rate or under faults, and [a waking's cost or a route's bytes](one-path.md).
+Not run on this code: `no-fog`, the whole `blackout-60`, any rival at a high rate, NATS under faults, and [a waking's cost or a route's bytes](one-path.md).
