@@ -312,7 +312,10 @@ class Depositing:
         pacer.strained_at, pacer.lasts_long = self.strained_at, lease_s > _LONGEST_WAIT_S
         self._ahead_s = ahead_s
         if terms != self._terms:
-            self._hurry(self._ledger.entries, pacer.want_with_back_off, _SOONEST_S)
+            # Offers that were made for a phone are not given to boxes, so no receipt is coming.
+            is_back = lease_s > 0 and self._terms is not None and not self._terms[0]
+            want = pacer.want_within if is_back else pacer.want_with_back_off
+            self._hurry(self._ledger.entries, want, _SOONEST_S)
             if self._terms is None and lease_s:
                 self._for_each(self._ledger.entries, partial(self._recall, lease_s))
             self._terms = terms
