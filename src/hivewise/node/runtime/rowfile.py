@@ -178,10 +178,11 @@ class RowFile:
         self, changes: Changes, shorten: Callable[[bytes, bytes | None], bytes | None]
     ) -> None:
         """For changes that the disk has no room for. Each old value is overwritten with what
-        `shorten` makes of it and the new one, if anything. Raises OSError.
+        `shorten` makes of it and the new one, if anything. So is all that earlier writes replaced,
+        since `tidy` may be long in coming. Raises OSError.
         """
         self._end_sort()
-        new = dict(changes.items() - self._blotted.items())
+        new = dict((self._dropped | changes).items() - self._blotted.items())
         if found := [(place, new[key]) for key in new if (place := self._places.get(key))]:
             with self._editing() as file:
                 for (at, size, checksum), value in found:
@@ -190,6 +191,16 @@ class RowFile:
                         blot = _BLOT + _HEAD.pack(len(short), crc32(short)) + short
                         os.pwrite(file.fileno(), blot.ljust(size, b"\0"), at)
             self._blotted.update(new)
+        if self._is_pressing:
+            sync_folder(self.path.parent)  # the write that failed may have left its note unsynced
+            self._wipe_replaced()
+
+    def _wipe_replaced(self) -> None:
+        with self._editing() as file:
+            for at, size, _ in self._replaced:
+                file.seek(at)
+                file.write(bytes(size))
+        self._replaced, self._is_pressing = [], False
 
     def mark_behind(self) -> None:
         """It renames the note, which needs no room. Raises OSError.
@@ -235,11 +246,7 @@ class RowFile:
             return
         label = self._label + _BEHIND * self.is_behind
         is_noted = noted_label(self.path) == label
-        with self._editing() as file:
-            for at, size, _ in self._replaced:
-                file.seek(at)
-                file.write(bytes(size))
-        self._replaced, self._is_pressing = [], False
+        self._wipe_replaced()
         if is_due and self._sort is None:
             self._sort_at = self._rest_until = self._clock() + _RETRY_SORT_S
         if not is_noted:

@@ -16,6 +16,7 @@ from hivewise.routing.greetings import encode
 from hivewise.routing.hub.storage.commits import Writing
 from hivewise.routing.hub.storage.packing import pack, unpack
 from hivewise.routing.hub.storage.table import Held, cut_down
+from hivewise.routing.hub.storage.trimming import trimmed
 from hivewise.routing.interface import Host
 
 _DRIFT_S: Final = 1.0
@@ -64,9 +65,16 @@ def _without_figures(old: saved.Filed, later: saved.Packed | None) -> saved.File
         later = replace(later, head=head)
     if later is not None and not (later.items or later.head.offers):
         return _with_record(old, replace(later, head=replace(later.head, after_ms=0)))
-    if old.items and (later is None or old.items != later.items):
+    if not old.items or (later is not None and old.items == later.items):
+        return None
+    if later is None:
         return cut_row(old)
-    return None
+    record, new = unpack(saved.named(old, 0, "")), unpack(later)
+    said = {(one.segment, one.slot): one.estimate for one in new.items}
+    had = {(one.segment, one.slot) for one in cut_down(record).offers}
+    offers = [one for one in cut_down(new).offers if (one.segment, one.slot) in had]
+    left = trimmed(record, lambda one: said.get((one.segment, one.slot)) == one.estimate, offers)
+    return None if len(left.items) == len(record.items) else _with_record(old, pack(left))
 
 
 def row_without_figures(data: bytes, unsaved: bytes | None) -> bytes | None:
