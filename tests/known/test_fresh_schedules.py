@@ -60,14 +60,12 @@ def test_a_blocked_phone_s_change_reaches_the_box_that_was_added():
     should_not_show(drawn(950512, 3, 5, 6, 7, 8, 9), *kinds)
 
 
-@known_issue("3000, a phone restarts before it meets the keeper that missed its erase")
 def test_a_box_that_was_paused_during_an_erase_hears_of_it_from_the_phone():
-    should_not_show(with_sleep(drawn(962015)), "superseded")
+    assert play(with_sleep(drawn(962015))).wrong == []
 
 
-@known_issue("3001, a phone falls asleep as a box is added, and wakes with no other in reach")
 def test_a_woken_phone_s_change_reaches_the_box_that_was_added():
-    should_not_show(with_sleep(drawn(962104)), "outdated_pool")
+    assert play(with_sleep(drawn(962104))).wrong == []
 
 
 @known_issue("3002, keepers are restored while a phone rests, and its zones were needy already")

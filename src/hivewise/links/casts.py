@@ -131,6 +131,22 @@ class Casts(Stream):
             if self.open:
                 endpoint.handlers[type(message)](self, message)
 
+    def _on_stale(self, payload: bytes) -> None:
+        endpoint, start = self._endpoint, 0
+        while start + HEAD_BYTES <= len(payload):
+            kind, length = _CAST_FRAME.unpack_from(payload, start)
+            first = start + (COPY_BYTES if kind == COPY else HEAD_BYTES)
+            start += HEAD_BYTES + length
+            try:
+                messages = (
+                    endpoint.decode_many(payload[first:start]) if kind in (CAST, COPY) else []
+                )
+            except UNREADABLE:
+                continue
+            for message in messages:
+                if self.open and type(message) in endpoint.timeless:
+                    endpoint.handlers[type(message)](self, message)
+
     def _on_copy(self, payload: bytes, start: int, end: int) -> None:
         if self._is_first_copy(_COPY_FRAME.unpack_from(payload, start)[2]):
             self.came_twice = True

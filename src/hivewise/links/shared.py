@@ -48,6 +48,8 @@ class Shared:
         self.handlers: dict[type, Callable[[Any, Any], None]] = {}
         self.sheddable: tuple[type, ...] = ()
         """The casts that begin new work, which a full peer may drop before it reads them."""
+        self.timeless: tuple[type, ...] = ()
+        """The casts that are worth reading however long they have waited."""
         self.on_large_unheeded: Callable[[Address], None] = lambda address: None
         """A large packet to a peer that this node dialled has been sent several times, in vain."""
         self.malformed = 0

@@ -160,6 +160,8 @@ class Sent(Part, frozen=True):
     """Whether a receipt has shown its number to be the highest, and each since was saved first."""
     probes_on: int = -1
     """In the row with no zone, while a probe is open: the digest of the map that it began on."""
+    matters_until: float = 0.0
+    """Of a withdrawal, by the hubs' clock: till then a keeper that missed it must be told."""
 
 
 class ZoneRows:

@@ -319,7 +319,7 @@ class Depositing:
             if self._terms is None and lease_s:
                 self._for_each(self._ledger.entries, partial(self._recall, lease_s))
             self._terms = terms
-            self._bring_forward(self._needy, RESEND_S)  # an old receipt is no use to those zones
+            self._serve_needy()  # an old receipt is no use to those zones
         self._compare_maps()
         if self._agenda.now > self.changed_at + GRACE_S:
             self._news = {}
@@ -473,7 +473,14 @@ class Depositing:
         """Other keepers are in reach. The `needy` zones may have none that has their records."""
         self._repeat_within(RESEND_S)
         self._needy = needy
-        self._bring_forward(needy, RESEND_S)
+        self._serve_needy()
+
+    def _serve_needy(self) -> None:
+        """A withdrawal is small, and its keeper there may be serving what was erased."""
+        now, zones = self._agenda.now, self.zones
+        recent = [zone for zone in self._needy if zone in zones and now < zones[zone].matters_until]
+        self._bring_forward([zone for zone in recent if not zones[zone].contexts], _SOONEST_S)
+        self._bring_forward(self._needy, RESEND_S)
 
     def refresh(self, zones: Iterable[int]) -> None:
         """These may have no keeper in reach that serves them for more than three minutes."""
@@ -530,6 +537,9 @@ class Depositing:
         if self.due_at == -inf:
             self._agenda.at(self._agenda.now, self._tell_role)  # the next batch need not wait
 
+    def save(self) -> None:
+        self._ledger.save()
+
     def on_held(self, zone: int, number: int) -> None:
         """A keeper's. It shows a phone that has nothing to send that a copy of it has run."""
         own, entry, self._has_compared = self.zones.get(zone), self._ledger.entries.get(zone), True
@@ -564,8 +574,11 @@ class Depositing:
         if self._host.observer is not None:
             kept_s = lasts_s - min(AGREED_S, lasts_s / 20)
             self._host.observer.receipted(zone, number, sent_at + kept_s - self._agenda.now)
+        row, latest = self._ledger.entry(zone).row, self._agenda.now + LAST_RESORT_S
         if zone in self._ledger.owed and not (own.is_blind or zone == self._ledger.probe):
-            own.matters_until = self._agenda.now + LAST_RESORT_S
+            own.matters_until = latest
+        elif row is not None and row.matters_until and own.matters_until == -inf:
+            own.matters_until = min(row.matters_until - self._ahead_s, latest)
         # Keepers mark the lapse of a deposit for that long, but forget a live offer at once.
         unmarked_s = 0.0 if lease_s else TRUST_S - GRACE_S
         own.safe_until = sent_at + lasts_s - min(AGREED_S, lasts_s / 20) - unmarked_s
@@ -573,7 +586,8 @@ class Depositing:
         self._pacer.was_receipted(turn, turn.due_at if own.tries else renew_at)
         stands = lease_s > 0 and all(later_s == lease_s for _, later_s in own.tries.values())
         at = sent_at + self._ahead_s if stands else 0.0
-        self._ledger.note_receipt(zone, own.digest, own.dating, turn.sent_at, lasts_s, at)
+        until = 0.0 if own.contexts else max(own.matters_until + self._ahead_s, 0.0)
+        self._ledger.note_receipt(zone, own.digest, own.dating, turn.sent_at, lasts_s, at, until)
         if zone not in self._unreviewed:
             self.unsettled.discard(zone)
             self._forget_if_empty(zone)
@@ -586,7 +600,7 @@ class Depositing:
         self._forget_if_empty(own.turn.zone)
 
     def _forget_if_empty(self, zone: int) -> None:
-        """A withdrawal is kept while it matters, and given to needy sides as any record is."""
+        """A withdrawal is kept while it matters, also through a restart, for needy sides."""
         own, now = self.zones.get(zone), self._agenda.now
         if own is None or own.contexts or zone in self._unreviewed or zone in self._ledger.owed:
             return
