@@ -7,6 +7,7 @@ from typing import Any, Protocol
 import msgspec
 
 from hivewise.links.agenda import Agenda
+from hivewise.links.loss import Loss
 from hivewise.links.wire import Address
 
 
@@ -40,6 +41,7 @@ class Shared:
         self, agenda: Agenda, owner: Owner, tap: Callable[[str, msgspec.Struct], None] | None
     ) -> None:
         self.agenda, self.owner, self.tap = agenda, owner, tap
+        self.loss = Loss(agenda)
         self.corked = False
         self.holding: list[Flushable] = []
         """The links that have frames waiting for `uncork`."""

@@ -28,6 +28,7 @@ ACK_DELAY_S: Final = 0.03
 """The longest that an ACK waits. Longer saves more packets, and delays each first resend."""
 _AFTER_TIMERS_S: Final = 1e-5
 WINDOW: Final = 16
+_BULK_BYTES: Final = 4 * FRAME_BYTES
 MAX_MESSAGE_BYTES: Final = 8 << 20
 MAX_BACKLOG_BYTES: Final = 64 << 20
 UNREADABLE: Final = msgspec.MsgspecError, UnicodeError, RecursionError
@@ -112,6 +113,11 @@ class Stream(Frames):
         self._backlog += len(body).to_bytes(4) + body
         if len(self._backlog) > MAX_BACKLOG_BYTES:
             agenda.at(agenda.now, self.lost)  # later, since the caller may be going over links
+
+    def _is_in_bulk(self) -> bool:
+        return self.backlog_bytes + sum([len(one) for _, one in (self._flight or {}).values()]) > (
+            _BULK_BYTES
+        )
 
     def _write_ack(self) -> None:
         early = 0

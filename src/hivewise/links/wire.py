@@ -78,11 +78,18 @@ class Session(Protocol):
     def generation(self) -> int:
         """It is higher in a certificate from a signer that has replaced an earlier one."""
 
+    @property
+    def newest(self) -> int:
+        """The highest number among the peer's packets that have come."""
+
     def missed(self, latest: int) -> int:
         """How many of so many of the peer's latest packets have not come."""
 
     def send(self, payload: bytes, sheddable: bool = False) -> None:
         """A `sheddable` packet has only new questions. A full hub drops those first, unread."""
+
+    def send_copies(self, payload: bytes, copies: int) -> None:
+        """So many packets with one number, of which only the first to arrive is delivered."""
 
     def close(self) -> None:
         """Forget the session, telling nobody."""

@@ -41,6 +41,7 @@ class Pressing:
         """Those of them whose links were silent, so that a reply may be held up there."""
         self._spent_until = self._due_at = -inf
         self._turn = 0
+        parts.links.endpoint.loss.is_waiting = lambda: bool(parts.depositing.unsettled)
 
     def heard(self, address: Address, on_a_link: bool = False) -> None:
         now, self._heard = self._agenda.now, self._still_heard()
