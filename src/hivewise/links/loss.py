@@ -52,11 +52,7 @@ class Loss:
         if agenda.behind:  # its own full queue drops packets, and copies would add to that
             self.score, self._heavy_until = 0.0, -inf
         elif self.score >= _HEAVY:
-            self.presume()
-
-    def presume(self) -> None:
-        """Its owner may see signs of heavy loss where no link has carried enough to show it."""
-        self.score, self._heavy_until = 0.0, self._agenda.now + _HEAVY_S
+            self.score, self._heavy_until = 0.0, agenda.now + _HEAVY_S
 
     def is_pressing(self) -> bool:
         return self._agenda.now < self._heavy_until and self.is_waiting()

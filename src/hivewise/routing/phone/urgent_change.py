@@ -25,8 +25,6 @@ through, so such a link is still pressed if the numbers of its packets show gaps
 _MISSED: Final = 2
 _AMONG: Final = 16
 _HUBS: Final = 3
-_DIAL_COPIES: Final = 2
-"""A link copies its own packets, but a handshake has no link yet."""
 _PINGED: Final = 8
 """With more, each would be pinged too seldom to tell a sound path from a lossy one."""
 _BURST: Final = 600
@@ -72,7 +70,6 @@ class Pressing:
         if sent and parts.depositing.has_news():
             sent += self._ping_next()
         if sent:
-            parts.links.endpoint.loss.presume()
             self._spent_until = max(self._spent_until, now) + sent / _A_SECOND
         self._due_at = max(now + _EVERY_S, self._spent_until - _BURST / _A_SECOND)
         return self._due_at
@@ -101,8 +98,7 @@ class Pressing:
         elif self._homes.usable() or self._homes.search.is_far:
             return False
         elif address in links.endpoint.dialling:
-            for _ in range(1 + links.endpoint.loss.spend(_DIAL_COPIES)):
-                self._parts.host.wire.press(address)
+            self._parts.host.wire.press(address)
         else:
             links.dial(address)
         return True
