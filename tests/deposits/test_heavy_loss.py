@@ -8,7 +8,7 @@ from hivewise.routing.params import GRACE_S
 from hivewise.routing.phone.urgent_change import Pressing
 from hivewise.routing.rpc.neighbours import Links
 from tests.deposits.test_delivery import HEAVY_LOSS
-from tests.deposits.town import ROAD, Town
+from tests.deposits.town import ROAD, SPARE, Town
 from tests.sim.town import any_seed, both_ways
 
 pytestmark = any_seed
@@ -98,3 +98,18 @@ def test_a_box_repeats_its_lost_greeting_with_each_heartbeat(seed, monkeypatch, 
     town.run(lost_s)
     assert not first.mesh.peers
     town.run_until(lambda: first.mesh.peers, 0.8)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize(("boxes", "share", "draws"), [(5, 1.0, 12), (21, 0.9, 4), (48, 0.4, 2)])
+def test_receipts_are_in_time_however_many_boxes_lose_most_packets(seed, boxes, share, draws):
+    for draw in range(draws * seed, draws * (seed + 1)):
+        town = Town(boxes, seed=draw)
+        town.run(town.random.uniform(8, 13))
+        lossy = town.random.sample(town.all_boxes, round(share * boxes))
+        town.impair(*lossy, **HEAVY_LOSS)
+        town.run(town.random.choice([0, 0, 1, 4]))
+        town.publish("ann", {ROAD: 0.95})
+        town.publish(lossy[0], {SPARE: 0.95})
+        town.run(GRACE_S)
+        assert [town.status(name).shared_s for name in ("ann", lossy[0])] == [None, None], draw

@@ -23,7 +23,7 @@ def test_a_phone_that_loses_most_packets_must_turn_to_a_box_that_it_has_never_me
         should(town.status("bob").shared_s is None, f"no receipt, on seed {seed}")
 
 
-@unless_spared("967: boxes that all lose most packets do not hear two thirds of each other")
+@unless_spared("967: a phone that hears no box has no sign of loss, and sends no copies")
 def test_every_box_loses_most_packets(struck):
     for seed in range(1, 4):
         town = Town(5, seed=seed)

@@ -35,6 +35,16 @@ def test_both_ends_learn_the_others_name_in_two_round_trips(network, phone, fog)
     assert len(network.sent) == 4
 
 
+def test_of_a_packets_copies_only_the_first_to_arrive_is_delivered(network, phone, fog):
+    out, _ = network.link(phone, fog)
+    fates = iter([[], [ONE_WAY_S], [ONE_WAY_S], [ONE_WAY_S]])
+    network.delays = lambda _: next(fates)
+    out.send_copies(b"once", 3)
+    out.send(b"next")
+    network.run(0.1)
+    assert fog.inboxes[0].payloads == [b"once", b"next"]
+
+
 def test_a_nudge_needs_no_session_and_draws_no_reply(network, phone, fog):
     fog.wire.nudge(phone.address, 2**64 - 3)
     network.run(1)
