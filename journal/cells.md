@@ -1,6 +1,6 @@
 # The rule for several cells, checked before it is built
 
-**Several cells are not shipped.** The proposal is `spec/cells/rule.py`, and its models are beside it. It was [built and measured](cells-built.md), and is kept in the history.
+**Several cells are not shipped.** The proposal was `spec/cells/rule.py`, with its models beside it. Both were deleted after 0.9.0, and are in that release. It was [built and measured](cells-built.md), and is kept in the history.
 
 ## The problem
 

@@ -4,17 +4,8 @@ import argparse
 import sys
 from concurrent.futures import ProcessPoolExecutor
 
-from spec import checks, clauses
-from spec.cells import checks as proposed
-from spec.checks import check
-from spec.explore import Verdict
-
-SIZES = checks.SIZES | proposed.SIZES
-CLAUSES = clauses.CLAUSES | proposed.CLAUSES
-
-
-def check_without(clause: str) -> Verdict:
-    return (proposed if clause in proposed.CLAUSES else clauses).check_without(clause)
+from spec.checks import SIZES, check
+from spec.clauses import CLAUSES, check_without
 
 
 def show(clause: str) -> int:
