@@ -53,6 +53,8 @@ REINSTALLED = pasts("01", "02", faults=("reinstall",))
 NAMED = pasts("01", "01", begins="new", faults=("wipe", "restore", "reinstall any"))
 JOINED = pasts("01", "012", faults=("wipe", "reinstall"))
 REPLACED = pasts("012", "013", faults=("reinstall",))
+LATE = {"late": True}
+DOUBLED = pasts("01", "0123", faults=()) | LATE
 FITFUL_HEIR, FITFUL_FORMER, IN_TOUCH = ({"fitful": who} for who in ("heir", "former", ""))
 UNEVEN = {"boxes": 1, "changes": 2, "uneven": True}
 AGED = UNEVEN | {"ages": True}
@@ -77,7 +79,10 @@ SIZES: dict[type, list[Size]] = {
         {"boxes": 3, "changes": 2, "carried": True},
     ],
     Tables: [TWO, THREE, SWAPPED, LEASE],
-    Pasts: [NEW, GROWN, EDITION, MOVED, LOST, REINSTALLED, NAMED, JOINED, REPLACED],
+    Pasts: [
+        *[NEW, GROWN, EDITION, MOVED, LOST, REINSTALLED, NAMED, JOINED, REPLACED],
+        *[DOUBLED, JOINED | LATE, REINSTALLED | LATE, REPLACED | LATE],
+    ],
     Heirs: [FITFUL_HEIR, FITFUL_FORMER, IN_TOUCH],
     Origins: [{}],
     Races: [{}, DEAF, {"lists": True}],

@@ -19,6 +19,9 @@ class Pasts:
     The zone begins `whole` at its keepers, or in a `new` network with no `init`, or comes with an
     `edition`. A loss names the disks that are there when it is signed. The claim: no whole table
     lacks an erase that had a receipt. After a loss it may, but it then does not have the deposit.
+    And while no disk is lost, a meeting of all boxes makes a zone whole that once was.
+
+    With `late` boxes, those that are added or installed again cannot be sure of being new.
     """
 
     modules = (RULE,)
@@ -28,6 +31,9 @@ class Pasts:
         sound: bool = False
         sound_until: int = 0
         intact_from: int = 0
+        fresh_from: int = 0
+        whole_list: int = 0
+        """The last list under which it was whole, as far as it knew that one to be settled."""
         on_list: int = 1
         """The last under which it had a quorum, or 0."""
         used_by: int = 0
@@ -49,16 +55,23 @@ class Pasts:
         is_broken: bool = False
 
     def __init__(
-        self, rule: Rule, lists: tuple[str, ...], begins: str, faults: tuple[str, ...]
-    ) -> None:
+        self, rule: Rule, lists: tuple[str, ...], begins: str, faults: tuple[str, ...],
+        late: bool = False,
+    ) -> None:  # fmt: skip
         """Each list is the digits of the zone's keepers. One that repeats the last is a loss."""
-        self.rule, self.faults, self.begins = rule, faults, begins
+        self.rule, self.faults, self.begins, self.late = rule, faults, begins, late
         self.lists = {number: list(map(int, one)) for number, one in enumerate(lists, 1)}
         first = {
             "whole": self.Disk(DEPOSIT, True), "new": self.Disk(), "edition": self.Disk(mapped=True)
         }[begins]  # fmt: skip
         boxes = range(int(max("".join(lists))) + 1)
-        self.start = self.State(tuple(first if n in self.lists[1] else self.Disk() for n in boxes))
+        added = [min(at for at, keepers in self.lists.items() if n in keepers) for n in boxes]
+        self.new = [
+            self.Disk(intact_from=_UNKNOWN * late, fresh_from=at * late, on_list=0) for at in added
+        ]
+        later = self.new if late else [self.Disk()] * len(added)
+        self.start = self.State(tuple(first if n in self.lists[1] else later[n] for n in boxes))
+        self.must_recover = begins == "whole" and not faults
         self.groups = [group for size in boxes for group in combinations(boxes, size + 1)]
         self._meet = cache(self._meet)
 
@@ -70,7 +83,12 @@ class Pasts:
             disks = tuple(met.get(n, disk) for n, disk in enumerate(s.disks))
             allowed = (ERASE,) if s.receipt >= s.loss else (ERASE, NOTHING)
             is_broken = bool(s.receipt) and any(met[n].holds not in allowed for n in whole)
+            is_broken |= self.must_recover and len(group) == len(disks) and not whole
             yield f"{group} merge", s._replace(disks=disks, is_broken=is_broken)
+            if whole and self.late:
+                told = {n: met[n]._replace(whole_list=s.number) for n in whole}
+                settled = tuple(told.get(n, disk) for n, disk in enumerate(disks))
+                yield f"{group} merge on a settled list", s._replace(disks=settled)
             if not s.receipt and self.rule.are_half(set(group), listed):
                 told = {n: met[n]._replace(holds=ERASE) for n in group if n in listed}
                 disks = tuple(told.get(n, disk) for n, disk in enumerate(disks))
@@ -79,6 +97,17 @@ class Pasts:
             loss = number if self.lists[number] == listed else s.loss
             disks = tuple(d._replace(named=d.named or loss == number) for d in s.disks)
             yield "a new list", s._replace(disks=disks, number=number, loss=loss)
+            if self.late and all(disks[n].sound and disks[n].on_list == s.number for n in listed):
+                holds, staying = (
+                    max(disks[n].holds for n in listed),
+                    {*listed} & {*self.lists[number]},
+                )
+                whole = {n: disks[n]._replace(holds=holds, whole_list=number) for n in staying}
+                disks = tuple(whole.get(n, disk) for n, disk in enumerate(disks))
+                yield (
+                    "its keepers run on, and settle it",
+                    s._replace(disks=disks, number=number, loss=loss),
+                )
         takes = self.rule.takes
         wiped = self.Disk(
             intact_from=_UNKNOWN * takes("wipe"), on_list=0, mapped=not takes("edition")
@@ -97,7 +126,7 @@ class Pasts:
             disks = (*s.disks[:n], self.Disk(on_list=0), *s.disks[n + 1 :])
             yield f"{n} is installed again", s._replace(disks=disks)
         if "reinstall" in self.faults and may_be and not s.reinstalled:
-            disks = (*s.disks[:last], self.Disk(on_list=0))
+            disks = (*s.disks[:last], self.new[last])
             yield f"{last} is installed again", s._replace(disks=disks, reinstalled=True)
 
     def _adopt(self, n: int, disk: Disk, s: State) -> Disk:
@@ -121,7 +150,9 @@ class Pasts:
         if is_watched and not s.reinstalled:
             disks = {n: disk._replace(knew_the_last=n != last) for n, disk in disks.items()}
         elif is_watched and self.rule.takes("met") and any(d.knew_the_last for d in disks.values()):
-            disks[last] = disks[last]._replace(intact_from=disks[last].intact_from or s.number + 1)
+            disks[last] = disks[last]._replace(
+                intact_from=disks[last].intact_from or s.number + 1, fresh_from=0
+            )
         holds, here = max(disk.holds for disk in disks.values()), [n for n in disks if n in listed]
         whole = here if here and self._is_whole(disks, s) else []
         for n, disk in disks.items():
@@ -142,11 +173,14 @@ class Pasts:
             box.merge(inf, (disk.sound and n in listed) << n, len(listed))
             standing.merged_former(hearing, n, disk.sound_until)
             if disk.given_up or not disk.sound:
-                standing.merged_blank(
-                    hearing, box.now, n, disk.intact_from, 0, (s.loss, disk.named), disk.used_by
-                )
+                claims = disk.intact_from, disk.fresh_from, (s.loss, disk.named), disk.used_by
+                standing.merged_blank(hearing, box.now, n, *claims)
         lists = list(self.lists.items())[: s.number]
-        standing.inherit(hearing, [one for one in lists if one[1] != self.lists.get(one[0] - 1)])
+        since = min(
+            [d.whole_list or 1 for d in disks.values() if d.sound or d.sound_until], default=1
+        )
+        moves = [one for one in lists[since:] if one[1] != self.lists[one[0] - 1]]
+        standing.inherit(hearing, [lists[since - 1], *moves])
         standing.begin(hearing, lists[s.loss - 1 :] if s.loss else [])
         return box.is_whole()
 

@@ -3,7 +3,7 @@
 import pytest
 
 from hivewise.routing.ring import seating_of
-from tests.deposits.operator import LABELS_S, listed_keepers, sign, zone_of
+from tests.deposits.operator import LABELS_S, give_up_lost_zones, listed_keepers, zone_of
 from tests.deposits.town import Town
 
 pytestmark = pytest.mark.long
@@ -36,15 +36,6 @@ def move_with_heirs_down(town, late=()):
     for box in late:
         town.start(box)
     town.run(15)
-
-
-def give_up_stuck_zones(town):
-    """As `ca lost --fleet` does."""
-    tables = [town.devices[box].router.role.tables for box in town.all_boxes]
-    zones = sorted({zone for one in tables for zone in one.stuck()})
-    epochs = [one.past.annals.disk for one in tables if one.unsure]
-    assert zones
-    sign(town, "f0", lambda contents, number: contents.losing(zones, number, epochs))
 
 
 def test_a_moving_zone_is_served_though_half_of_its_new_keepers_lose_their_disks():
@@ -104,7 +95,7 @@ def test_an_erase_holds_though_a_moving_zone_is_given_up(struck, late):
     for box in DOWN:
         town.start(box)
     town.run(60)
-    give_up_stuck_zones(town)
+    assert give_up_lost_zones(town, "f0")
     town.run(30 + LABELS_S)
     assert town.says("cat", MOVING) == (None, "unknown")
 

@@ -10,7 +10,7 @@ import msgspec
 import pytest
 
 from hivewise import Client, Unavailable
-from hivewise.api.fleet import MOST_STUCK, Box, Fleet
+from hivewise.api.fleet import Box, Fleet
 from hivewise.lab.cluster.cluster import Cluster
 from hivewise.lab.cluster.options import Options
 from hivewise.links.authority import Authority
@@ -54,10 +54,11 @@ def test_a_box_s_sector_is_on_its_list_and_outlasts_a_new_key(tmp_path, monkeypa
 def test_lost_wants_either_zones_or_all(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     authority = Authority.create(Path("ca"))
-    assert "no hub is listed" in ca("lost ca --all --epoch 5", status=1)
+    assert "no hub is listed" in ca("lost ca 7 --epoch 5", status=1)
     before = authority.list_hubs(["a"]).number
-    for words in "", "7 --all":
-        assert "either the zones" in ca(f"lost ca {words} --epoch 5", status=1)
+    assert "either the zones" in ca("lost ca 7 --all --epoch 5", status=1)
+    for words in "", "--all":
+        assert "name the zones" in ca(f"lost ca {words} --epoch 5", status=1)
     assert "name the disks" in ca("lost ca --all", status=1)
     assert "zones 9 7" in ca("lost ca 9 7 --epoch 6 --epoch 5")
     (loss,) = authority.hubs().contents.losses
@@ -89,9 +90,10 @@ def test_lost_takes_its_zones_and_disks_from_the_fleet(tmp_path, monkeypatch, en
     save_fleet([7, 9], [9, 3], [], encoding=encoding)
     ca("lost ca --fleet fleet.json")
     assert latest() == ((3, 7, 9), (1, 2, 3))
-    save_fleet(list(range(MOST_STUCK)), encoding=encoding)
-    ca("lost ca --fleet fleet.json")
-    assert latest() == ((), (1,))
+    save_fleet(list(range(500)), encoding=encoding)
+    for words in "", "--all":
+        assert "500 zones" in ca(f"lost ca --fleet fleet.json {words}")
+        assert latest() == (tuple(range(500)), (1,))
 
 
 def test_a_retired_box_keeps_its_seat_until_the_fleet_shows_its_list_settled(tmp_path, monkeypatch):

@@ -1,10 +1,6 @@
 """What `hivewise fleet` reports."""
 
-from typing import Final
-
 import msgspec
-
-MOST_STUCK: Final = 32
 
 
 class Box(msgspec.Struct, frozen=True):
@@ -24,7 +20,7 @@ class Box(msgspec.Struct, frozen=True):
     zones_catching_up: int | None = None
     zones_handing_over: int | None = None
     stuck_zones: list[int] | None = None
-    """Up to 32 of those that wait for missing disks."""
+    """Those whose disks are lost, and which no box that is down could make whole."""
 
 
 class ShortZone(msgspec.Struct, frozen=True):

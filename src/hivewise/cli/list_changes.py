@@ -7,7 +7,7 @@ from typing import Final
 import msgspec
 
 from hivewise.api.errors import BadRequest
-from hivewise.api.fleet import MOST_STUCK, Fleet
+from hivewise.api.fleet import Fleet
 from hivewise.model.citymap import LINE
 from hivewise.pki.hublist import HubList
 from hivewise.routing.ring import Seating, wound_share
@@ -35,15 +35,20 @@ def epochs_to_name(fleet: Fleet) -> list[int]:
 
 
 def stuck_zones(fleet: Fleet) -> list[int]:
-    """Empty, which stands for every zone, if some box has more than its report could list."""
-    told = [box.stuck_zones for box in fleet.boxes if box.stuck_zones]
-    if not told:
-        raise BadRequest(
-            "no zone in that file has waited for 30 s, so its keepers may still be catching up. "
-            "Run `hivewise fleet --json` again, or give the zones or --all"
+    """A loss names its zones. Any other may only be waiting for its keepers when the word comes."""
+    zones = sorted({zone for box in fleet.boxes for zone in box.stuck_zones or ()})
+    if zones:
+        return zones
+    advice = "Run `hivewise fleet --json` again"
+    if down := [box.name for box in fleet.boxes if not box.up]:
+        advice = (
+            f"Start the boxes that are down, such as {down[0]}, or retire them with --switched-off "
+            "if their disks are gone. Then run `hivewise fleet --json` again"
         )
-    is_cut_short = any(len(zones) >= MOST_STUCK for zones in told)
-    return [] if is_cut_short else sorted({zone for zones in told for zone in zones})
+    raise BadRequest(
+        "no zone in that file has waited for 30 s with its keepers running, so they may still be "
+        f"catching up. {advice}"
+    )
 
 
 def must_stay(hubs: HubList, retiring: Collection[str]) -> list[str]:

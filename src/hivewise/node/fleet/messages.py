@@ -5,7 +5,6 @@ from typing import Annotated, Final, TypeAlias
 import msgspec
 from msgspec import Meta
 
-from hivewise.api.fleet import MOST_STUCK
 from hivewise.model.notices import RoadNotice
 from hivewise.node.editions.messages import Count, Message
 from hivewise.routing.greetings import SEATS, Percent, Seat
@@ -27,7 +26,7 @@ class Report(msgspec.Struct, frozen=True, array_like=True):
     epoch: Count = 0
     catching_up: Count = 0
     handing_over: Count = 0
-    stuck: Annotated[list[Count], Meta(max_length=MOST_STUCK)] = []
+    stuck: list[Count] = []
     settled: Count = 0
     notices: list[RoadNotice] = []
     """Those in force in its zones, less any that another report beside it has."""

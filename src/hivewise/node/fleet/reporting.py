@@ -9,7 +9,6 @@ from typing import TYPE_CHECKING, Any
 from msgspec.structs import replace
 
 import hivewise
-from hivewise.api.fleet import MOST_STUCK
 from hivewise.links.agenda import Agenda
 from hivewise.links.link import Link
 from hivewise.node.editions.following import Following
@@ -90,7 +89,7 @@ class Reporting:
             epoch=tables.past.annals.disk,
             catching_up=len(tables.unsure),
             handing_over=len(tables.leaving),
-            stuck=sorted(tables.stuck())[:MOST_STUCK],
+            stuck=sorted(tables.lost()),
             settled=hub.hearing.lists.settled,
             notices=[one for table in kept for one in table.notices(self._agenda.now)],
         )

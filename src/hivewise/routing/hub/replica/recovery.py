@@ -86,9 +86,8 @@ class Past:
         annals = self.annals = _recall(host, shelved, disk)
         self._on_disk = Annals([], False, 0)
         self._list_number, self._seating = -1, members.seating
-        self._lost: dict[int | None, tuple[int, frozenset[int]]] = {}
         if annals.loss is None:
-            losses = [number for number, _ in self._losses().values()]
+            losses = [loss.number for loss in host.hubs.current.contents.losses]
             annals.loss = max([0, *[at for at in losses if at <= (annals.quorum_list or at)]])
         self._is_vetted = not annals.first_disks or host.settings.kind != "fog"
         annals.disk = annals.disk or self._new_epoch()
@@ -217,6 +216,11 @@ class Past:
         entry = self._entry(self._members.seat)
         return max(self.annals.intact_from, entry.added) if entry and self.annals.intact else None
 
+    @property
+    def fresh_from(self) -> int:
+        entry, number = self._entry(self._members.seat), self.annals.fresh_from
+        return max(number, entry.added) if entry and number else 0
+
     def _entry(self, seat: int) -> Entry | None:
         seats, place = self._host.hubs.current.contents.seats, seat - FIRST_LISTED
         return seats[place] if 0 <= place < len(seats) else None
@@ -330,11 +334,13 @@ class Past:
         has_news, seat = self.has_news_of_loss(), self._members.seat
         wanted, own, hearing = set[int](), self.intact_from, self._hearing
         self._room = _LOOKED_UP
+        if self._list_number != self._members.seating.number:
+            self._list_number, self._lists = self._members.seating.number, {}
         for table in unsure:
             zone, standing = table.zone, table.standing
             if own is not None and self.is_blank(table):
                 loss, now = self.loss_for(zone, self.annals.disk), self._agenda.now
-                fresh_from, used_by = self.annals.fresh_from, self.annals.used_by
+                fresh_from, used_by = self.fresh_from, self.annals.used_by
                 standing.merged_blank(hearing, now, seat, own, fresh_from, loss, used_by)
             standing.merged_former(hearing, seat, standing.sound_until)
             if standing.has_heard_most(self._keepers.listed(zone)):
@@ -355,19 +361,8 @@ class Past:
 
     # The operator's word
 
-    def _losses(self) -> dict[int | None, tuple[int, frozenset[int]]]:
-        """The number and the disks of each zone's latest loss. None stands for every zone."""
-        hubs = self._host.hubs.current
-        if hubs.number != self._list_number:
-            self._list_number, self._lost, self._lists = hubs.number, {}, {}
-            for loss in hubs.contents.losses:
-                named = loss.number, frozenset(loss.epochs)
-                self._lost |= dict.fromkeys(loss.zones or [None], named)
-        return self._lost
-
     def _latest_loss(self, zone: int) -> tuple[int, frozenset[int]]:
-        losses = self._losses()
-        return losses.get(zone) or losses.get(None) or (0, frozenset())
+        return self._host.hubs.current.loss_in(zone)
 
     def _loss_in(self, zone: int) -> int:
         return self._latest_loss(zone)[0]

@@ -8,9 +8,10 @@ origins.py                  whose tables each may merge
 
 import logging
 from collections.abc import Callable, Iterator
-from functools import partial
+from functools import partial, reduce
 from itertools import islice
 from math import inf
+from operator import or_
 from typing import Final
 
 from hivewise.model.context import SLOT_MASK, SLOTS, Context
@@ -35,7 +36,7 @@ from hivewise.routing.params import GRACE_S, PRESENT_S, TRUST_S
 from hivewise.routing.records import LIVE_S
 from hivewise.routing.revisions import revision_of
 from hivewise.routing.ring import EVERYTHING, NOTHING, seats_in
-from hivewise.routing.rule import Hearing, Spell, Standing, has_two_thirds
+from hivewise.routing.rule import Hearing, Spell, Standing, has_a_third, has_two_thirds
 
 _STUCK_S: Final = 30.0
 """A table that is not whole so long after its fellows had more to give needs missing disks."""
@@ -87,7 +88,7 @@ class Tables:
         self._announced, self._today = (0, False), host.today()
         self._go_over_at, self._maps_agreed_at = -inf, host.agenda.now
         self._calm_in: Spell | None = None
-        self._list_number = members.seating.number
+        self._list_number, self._gone_over_by = members.seating.number, 0
         self._map, self.mapped_at = host.city.digest, -inf
         self._started_at, self._logged = host.agenda.now, dict[str, str]()
 
@@ -247,7 +248,7 @@ class Tables:
         if self.seals.is_shut_out:  # it deletes its records, and may then be given a new key
             self.disown()
         calm = spell is self._calm_in and spell.lasts(now)
-        if not calm or now >= self._go_over_at:
+        if not calm or now >= self._go_over_at or self._gone_over_by < self._settled_list():
             self._go_over()
             done = self.is_loaded and self.saving and self.past.has_quorum()
             busy = self.unsure or self.leaving or not done
@@ -261,18 +262,24 @@ class Tables:
             self.writing.then(partial(self._note_saved, unsure))
         self.writing.flush()
 
+    def _settled_list(self) -> int:
+        return min(self._hearing.lists.settled, self._list_number)
+
     def _note_saved(self, unsure: int) -> None:
         self._unsure_saved = unsure
 
     def _go_over(self) -> None:
         now, hearing, own, past = self._agenda.now, self._hearing, self._members.seat, self.past
         lease_s, self.unsure, self.leaving = past.lease_s, [], []
+        # Until a list is settled its new boxes may not have started, and the handover is to come.
+        settled = self._gone_over_by = self._settled_list()
         for zone, table in list(self.all.items()):
             standing = table.standing
             if self.kept(zone) is None:
                 self.leaving.append(table)
             elif standing.is_whole(now):
-                table.keepers, table.whole_list = len(self._keepers.listed(zone)), self._list_number
+                table.keepers = len(self._keepers.listed(zone))
+                table.whole_list = max(table.whole_list, settled)
                 past.note_whole(zone)
             else:
                 self.unsure.append(table)
@@ -300,7 +307,12 @@ class Tables:
         has_whole = len(self.unsure) + len(self.leaving) < len(self.all)
         self.others |= past.review(self.unsure, has_whole)
         for table in self.leaving:
-            if table not in self._dropping and self.handover.is_done(table, lease_s):
+            is_needed = table.standing.sound_until > settled  # its heirs still count from before
+            if (
+                not is_needed
+                and table not in self._dropping
+                and self.handover.is_done(table, lease_s)
+            ):
                 self._dropping.add(table)
                 table.standing = Standing(now, False)
                 self.filing.slices.start(self._drop(table))
@@ -442,6 +454,27 @@ class Tables:
             return []
         since = max(spell.began_at, self.compared_at)
         return [t.zone for t in self.unsure if now > max(since, t.standing.kept_at) + _STUCK_S]
+
+    def lost(self) -> list[int]:
+        """The stuck zones that `ca lost` may give up. The others only wait for boxes that are down,
+        which may have their disks.
+        """
+        now, seating, stuck = self._agenda.now, self._members.seating, set(self.stuck())
+        heard, found = self._hearing.company(now), []
+        if now < self._hearing.leans_until:  # no disks count, till over a third of them are heard
+            forgetful = reduce(
+                or_, [e.forgetful for e in self._members.epochs_since(now - PRESENT_S)], 0
+            )
+            if has_a_third(~(forgetful & heard), self._hearing.lists.held(seating)):
+                return []
+        for table in [table for table in self.unsure if table.zone in stuck]:
+            keepers = self._keepers.listed(table.zone)
+            lists = self._keepers.since(table.zone, table.whole_list) if table.whole_list else []
+            seats = {*keepers, *[seat for _, formers in lists for seat in formers]}
+            unheard = [seat for seat in seats if seat in seating.holders and not heard >> seat & 1]
+            if not table.standing.would_be_whole_with(unheard, keepers):
+                found.append(table.zone)
+        return found
 
     def warnings(self) -> list[str]:
         found = []

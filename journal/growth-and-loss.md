@@ -1,0 +1,31 @@
+# Growth must not look like loss, and a loss names its zones
+
+**The problem.** Adding boxes by the guide left zones that never became whole ([3112](bugs/3112-a-list-before-its-boxes-strands-zones.md)), and the remedy reached sound zones ([3113](bugs/3113-a-loss-reaches-zones-that-only-wait.md)).
+No check had asked whether a zone recovers. In every schedule a new box started at the moment when it was listed.
+
+## Growth
+
+The test draws 1 to 6 boxes, and lists 1 to 4 more some seconds before they start. None of those can be sure of being new. Up to two power cuts fall among the starts.
+
+| Rule | Of 12 seeds, those with stuck zones |
+| --- | ---: |
+| 0.9.0 | 7 |
+| Only a settled list moves `whole_list` | 1 |
+| And a box with unused credentials counts as blank beside sound tables | 0 |
+
+The first rule keeps the handover in sight, so former keepers must hold their tables until the list is settled too. It is still needed beside the second: when two boxes become four and one never starts, three tables of four have none to spare.
+The second is needed because old boxes can settle a list alone. It gives a late box the trust that it had on its first day, and that it had in a handover at any age.
+`Pasts` holds with such boxes for a zone that moves twice while disks are wiped, in 968,840 states. That size takes 216 s, so it was run once and is not in the list.
+
+To keep `first` through the service's renewal was not built. It would mend the guide's case, and not a box that is started on its second day.
+
+## Loss
+
+To give a zone up cannot be made harmless, since a lost disk may have held an erase. So the word must reach only zones that are lost.
+
+| Option | Result |
+| --- | --- |
+| Name every stuck zone | Mends the tester's case. Taken. |
+| Also leave out a zone that unheard boxes could make whole | Taken. With three of six boxes wiped and a fourth off, all zones were stuck, and the first option alone named sound ones. |
+| A sound table waits for its absent fellows, whatever the word | Not built. A box confirms no change in any zone until it has come through a loss, so one dead box would stop all receipts. |
+| Ranges of zones | Not built. Older nodes read a loss with no zones as one of every zone. A city of 3,600 zones adds at most 32 kB to the list. |

@@ -1,0 +1,110 @@
+"""With no disk lost every table ends whole, and the word of a loss changes no other zone.
+
+python -m tests.deposits.test_growth_and_loss FIRST COUNT     plays more of them
+"""
+
+import sys
+from dataclasses import replace
+from functools import partial
+from random import Random
+
+import pytest
+
+from hivewise.lab.sim.story import Story
+from tests.deposits.operator import give_up_lost_zones, listed_keepers, sign, tables_of, zone_of
+from tests.deposits.town import Town
+
+pytestmark = pytest.mark.long
+
+ROADS = [Story.context(n) for n in range(0, 256, 6)]
+
+
+def with_a_sleeper(boxes, seed):
+    town = Town(boxes, seed=seed)
+    town.publish("ann", dict.fromkeys(ROADS, 0.8))
+    town.until_receipt("ann")
+    town.run(10)
+    town.kill("ann", "bob", "cat")
+    return town
+
+
+def answered(town):
+    return {road for road in ROADS if town.says(listed_keepers(town, road)[0], road)[0] == "ann"}
+
+
+def start_late(town, box, enrolled_in):
+    """So long after its enrolment that it cannot be sure of being new."""
+    device = town.add_box(box, seeds=town.all_boxes[:3], start=False)
+    town.all_boxes.append(box)
+    device.settings, device.starts = replace(device.settings, fresh_from=enrolled_in), 1
+    town.start(box)
+
+
+def power_cut(town, random, late_s=0):
+    boxes = random.sample(town.all_boxes, len(town.all_boxes))
+    town.kill(*boxes)
+    for place, box in enumerate(boxes):
+        town.run(late_s * (place == len(boxes) // 2))
+        town.start(box)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_every_table_ends_whole_however_long_a_list_comes_before_its_boxes(seed):
+    random = Random(seed)
+    town = with_a_sleeper(old := random.choice([1, 2, 2, 3, 4, 4, 6]), seed)
+    steps = [partial(power_cut, town, random)] * random.choice([0, 1, 1, 2])
+    for box in [f"f{old + n}" for n in range(random.randint(1, 4))]:
+        sign(town, "f0", lambda contents, number, box=box: contents.adding([box], number))
+        steps.append(partial(start_late, town, box, town.network.authority.current.number))
+    town.run(random.choice([4, 12, 12]))
+    for step in random.sample(steps, len(steps)):
+        step()
+        town.run(random.choice([0, 0, 2, 8]))
+    town.run(30)
+    assert [box for box in town.all_boxes if tables_of(town, box).unsure] == []
+    assert answered(town) == set(ROADS)
+
+
+def test_a_doubled_list_is_served_after_a_restart_though_one_new_box_never_starts():
+    town = with_a_sleeper(2, 1)
+    sign(town, "f0", lambda contents, number: contents.adding(["f2", "f3"], number))
+    town.run(12)
+    power_cut(town, Random(1))
+    start_late(town, "f2", town.network.authority.current.number)
+    town.run(30)
+    assert [box for box in town.all_boxes if tables_of(town, box).unsure] == []
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_a_loss_changes_no_zone_that_has_most_of_its_disks(seed):
+    """Some boxes are off as the fleet is looked at, and the word arrives during a power cut."""
+    random = Random(seed)
+    town = with_a_sleeper(random.choice([6, 8, 8, 11]), seed)
+    wiped = random.sample(listed_keepers(town, random.choice(ROADS)), random.choice([2, 3]))
+    off = random.sample([box for box in town.all_boxes if box not in wiped], random.choice([0, 1]))
+    sound = {road for road in ROADS if len({*listed_keepers(town, road)} & {*wiped}) < 2}
+    town.kill(*town.all_boxes)
+    for box in [box for box in town.all_boxes if box not in off]:
+        town.wipe(box) if box in wiped else town.start(box)
+    town.run(45)
+    named = give_up_lost_zones(town, wiped[0])
+    assert not {zone_of(town, road) for road in sound} & {*named}
+    power_cut(town, random, late_s=30)
+    town.run(45)
+    if any(tables_of(town, box).unsure for box in town.all_boxes):
+        give_up_lost_zones(town, wiped[0])
+        town.run(20)
+    assert [box for box in town.all_boxes if tables_of(town, box).unsure] == []
+    assert answered(town) >= sound
+
+
+if __name__ == "__main__":
+    for number in range(int(sys.argv[1]), int(sys.argv[1]) + int(sys.argv[2])):
+        for test in (
+            test_every_table_ends_whole_however_long_a_list_comes_before_its_boxes,
+            test_a_loss_changes_no_zone_that_has_most_of_its_disks,
+        ):
+            try:
+                test(number)
+            except AssertionError as error:
+                print(number, test.__name__, error, flush=True)
