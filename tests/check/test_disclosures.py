@@ -88,8 +88,8 @@ FIELDS = {
     "Heartbeat": "heard_ms load steady digest epochs network_age_ms at_least phones linked "
     "spares_bridges founding list_number revocations asks",
     "Epoch": "number age_ms oldest_list newest_list hubs is_change oldest_map marks",
-    "Marks": "has_start restless lacks_past forgetful troubled owed passed_over behind given_up "
-    "zones",
+    "Marks": "restless lacks_past sets",
+    "Mark": "kind length width is_change bits",
     "Speaks": "protocol direct account has_most",
     "TooSlow": "",
     "Unheard": "zones",

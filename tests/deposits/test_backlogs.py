@@ -2,7 +2,7 @@
 
 import pytest
 
-from hivewise.lab.sim.story import Story
+from hivewise.lab.sim.story import Story, grid_city
 from hivewise.model.context import context_of
 from hivewise.routing.hub.messages import Store
 from hivewise.routing.messages import Deposit
@@ -83,3 +83,36 @@ def test_a_new_entry_counts_the_time_that_a_backlog_spent_at_the_last(seed):
     story.sever(["van"], [box])
     story.run(GRACE_S - 2.5)
     assert story.status("van").shared_s is not None and not story.ask("f0", ROAD).vouched
+
+
+@pytest.mark.parametrize("fault", ["kill", "start"])
+def test_a_backlog_is_not_lost_with_a_box_that_is_not_its_entry(seed, fault):
+    story = importing(seed, 6)
+    other = next(f"f{n}" for n in (5, 4) if f"f{n}" != entry_of(story, "van"))
+    story.run(8)  # every box has heard its pleas, and answers for those till then
+    assert story.status("van").shared_s is not None
+    getattr(story, fault)(other)
+    story.run_until(lambda: story.status("van").shared_s is None, 60)
+    story.run(GRACE_S)
+    hubs = [story.devices[f"f{n}"].router.role for n in range(6) if f"f{n}" != other]
+    assert not any("missed" in hub.tables.doubts() for hub in hubs)
+
+
+@pytest.mark.long
+def test_a_backlog_of_many_zones_that_never_comes_labels_no_others(seed):
+    city = grid_city(80)
+    story = Story(Peer, seed=seed, city=city)
+    roads = list({zone: road for road, zone in city.zone_of.items()}.values())
+    story.random.shuffle(roads)
+    own, others = roads[:500], [Story.context(road) for road in roads[500:600]]
+    story.fog("f0", dict.fromkeys(others, 0.8))
+    story.phone("van", relay=False)
+    story.settle()
+    story.run(GRACE_S)
+    story.impair("van", delay_s=0.3)
+    story.publish("van", {context_of(n, slot): 0.9 for n in own for slot in range(50, 100)})
+    story.run(GRACE_S)
+    story.pause("van")
+    story.run(20)
+    assert "missed" in story.devices["f0"].router.role.tables.doubts()
+    assert len(others) == 100 and all(story.ask("f0", one).vouched for one in others)

@@ -182,6 +182,35 @@ def test_marks_name_exactly_their_hubs(seed, count):
         assert {name: getattr(epoch, name) for name in MARKS} == sets
 
 
+@any_seed
+@pytest.mark.parametrize("share", [0.001, 0.02, 0.2, 0.5, 0.9])
+def test_a_heartbeat_among_ten_thousand_takes_six_packets_whatever_is_overdue(seed, share):
+    """Each epoch has other marks, and the newest has been heard from half of the hubs."""
+    random, sent = Random(seed), []
+
+    def some(share, among=10_000):
+        return sum(1 << n for n in random.sample(range(among), round(share * among)))
+
+    def enter(epoch):
+        epoch.hubs = some([1, 1, 0.99, 0.5][len(sent)]) | 0b10
+        epoch.owed, epoch.behind, epoch.started = some(share), some(share), some(share / 4)
+        epoch.zones, epoch.given_up = some(share, 1 << 14), some(share / 4, 1 << 14)
+        sent.insert(0, epoch)
+
+    sender, receiver = Presence(1, enter), Presence(0, lambda epoch: None)
+    for second in range(m.MAX_EPOCHS):
+        sender.advance(second)
+        receiver.advance(second)
+    body = m.encode(m.Heartbeat(9999, 255, True, 1 << 31, sender.message(3), 1 << 39))
+    assert len(body) <= 6 * casts._CAST_BYTES
+    receiver.merge(
+        SimpleNamespace(), msgspec.msgpack.decode(body, type=m.Heartbeat).epochs, 3, 0, 3
+    )
+    for told, heard in zip(sent, receiver.epochs, strict=True):
+        assert not any(one & ~other for one, other in zip(told.sets(), heard.sets(), strict=True))
+        assert told.sets() == heard.sets() or share > 0.001
+
+
 def test_epochs_that_are_alike_and_a_few_marks_add_little_to_a_heartbeat():
     assert told_of({"hubs": (1 << 7500) - 1, "owed": 1 << 7499})[1] <= casts._CAST_BYTES
     assert told_of({"hubs": (1 << 544) - 1})[1] < 150

@@ -17,7 +17,8 @@ from hivewise.links.secure import REVIEW_S, SecureWire
 from hivewise.links.tls import Tls, make_context
 from hivewise.links.wire import DIAL_TIMEOUT_S, MAX_PACKET
 from hivewise.pki.certs import DAY_S, CertificateError, Credentials, load_key
-from tests.secure.harness import Device, Network, is_kind
+from hivewise.pki.identity import Identity
+from tests.secure.harness import Device, Network, is_kind, signed_lists
 
 STRANGER = ("127.0.0.9", 9)
 
@@ -120,6 +121,21 @@ def test_revoking_in_mid_handshake_leaves_no_session(
     network.run(DIAL_TIMEOUT_S)
     assert fog.wire.held[0] == 0
     assert len(dialler.sessions) + len(dialler.failed) == 1
+
+
+def test_a_revocation_hashes_no_bystanders_certificate_again(network, authority, monkeypatch):
+    box, hashed, marks = Device(authority, "fog"), [], Identity.marks.fget
+    fog = network.add(box.credentials())
+    for number in range(20):
+        network.link(network.add(Device(authority, f"b{number}").credentials()), fog)
+    for name in "one", "two":
+        Device(authority, name)
+    first, second = [signed_lists(authority.revoke(name)) for name in ("one", "two")]
+    assert True in [fog.wire.revocations.accept(one.der) for one in first]
+    counted = property(lambda own: (hashed.append(own.name), marks(own))[1])
+    monkeypatch.setattr(Identity, "marks", counted)
+    assert True in [fog.wire.revocations.accept(one.der) for one in second]
+    assert not [name for name in hashed if name.startswith("b")]
 
 
 def test_an_older_revocation_list_pardons_nobody(network, authority, phone):

@@ -19,14 +19,14 @@ def overrun_s(seed, impair):
     story.sever(["rival"], [one for one in named(story, "f") + named(story, "s") if one != slow])
     impair(story, slow)
     story.publish("rival", dict.fromkeys(ROAD, 0.99))
-    zone = story.network.city.zone_of[7]
+    place = story.network.city.place_of[story.network.city.zone_of[7]]
     due_at, asked = story.now + GRACE_S, []
     while story.now < due_at + 1:
         asked.append(story.send(story.random.choice(askers), story.random.choice(ROAD)))
         story.run(1 / RUSH)
         for volunteer, hub in volunteers(story).items():
             listening = story.devices[hub].router.role.mesh.listening
-            if listening.shut or listening.is_told_to_label(hub, zone):  # so no label is lent
+            if listening.shut or listening.is_told_to_label(hub, place):  # so no label is lent
                 story.sever([volunteer], [hub])
     story.run(1)
     return max(one.asked_s for one in asked if one.vouched and one.node == "expert") - due_at

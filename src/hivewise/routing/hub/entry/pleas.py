@@ -17,10 +17,9 @@ from hivewise.routing import saved
 from hivewise.routing.apart import STRANDED, TELLING_S, Harbour, Pleas
 from hivewise.routing.greetings import Plea
 from hivewise.routing.hub.entry.backlogs import Overdue
-from hivewise.routing.hub.membership.remarks import zone_marks
+from hivewise.routing.hub.membership.marks import zone_mark
 from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.hub.messages import Unheard
-from hivewise.routing.hub.placement.keepers import Keepers
 from hivewise.routing.interface import Host
 from hivewise.routing.params import EPOCH_S, GRACE_S, PING_S, ROSTER_HUBS
 from hivewise.routing.ring import FIRST_LISTED
@@ -36,11 +35,9 @@ _READ_WHEN_BEHIND: Final = 100
 
 
 class Pleading:
-    def __init__(
-        self, host: Host, links: Links, members: Membership, keepers: Keepers, harbour: Harbour
-    ) -> None:
+    def __init__(self, host: Host, links: Links, members: Membership, harbour: Harbour) -> None:
         self._host, self._agenda, self._wire, self._links = host, host.agenda, host.wire, links
-        self._members, self._keepers, self._harbour = members, keepers, harbour
+        self._members, self._harbour = members, harbour
         self._pleas, self._urgent, self._any_until = Pleas(), Pleas(), -inf
         self._room, self._room_until, self._nudge_at = 0, -inf, -inf
         self._answered: dict[Address, float] = {}
@@ -55,14 +52,13 @@ class Pleading:
         now, mapped = self._agenda.now, self._host.city.place_of.keys()
         self._latest = {to: plea for to, plea in self._latest.items() if plea[2] > now - TELLING_S}
         lost, urgent = self._pleas.zones(now) & mapped, self._urgent.zones(now) & mapped
-        if hidden is None or now < self._any_until:
+        if hidden is None or hidden - mapped or now < self._any_until:
             return None
-        given_up = self._members.everyone if hidden else self._keepers_of(lost)
-        marks = reduce(or_, map(zone_marks, hidden | lost | urgent), 0)
-        return Overdue(given_up | self._keepers_of(urgent), given_up, marks)
+        given_up = self._marks_of(lost | hidden)
+        return Overdue(given_up | self._marks_of(urgent), given_up)
 
-    def _keepers_of(self, zones: set[int]) -> int:
-        return sum({1 << seat for zone in zones for seat in self._keepers.of(zone)})
+    def _marks_of(self, zones: set[int]) -> int:
+        return reduce(or_, [zone_mark(self._host.city.place_of[zone]) for zone in zones], 0)
 
     def _is_alone(self) -> bool:
         return self._members.present == 1 << self._members.seat

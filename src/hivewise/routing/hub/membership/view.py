@@ -68,7 +68,7 @@ class Membership:
         return self._mesh.ring
 
     def is_told_to_label(self, keeper: str, zone: int) -> bool:
-        return self._mesh.listening.is_told_to_label(keeper, zone)
+        return self._mesh.listening.is_told_to_label(keeper, self.ring.place_of.get(zone, 0))
 
     def is_present(self, seat: int) -> bool:
         return seat >= 0 and bool(self._mesh.present >> seat & 1)
