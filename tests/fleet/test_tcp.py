@@ -163,7 +163,7 @@ async def test_a_phone_that_froze_just_after_it_connected_drops_what_waited(monk
     taken, now = [], [100.0]
     monkeypatch.setattr(tcp, "clock", lambda: now[0])
     owner, box = tcp.Tcp(lambda packets, _: taken.extend(packets), 1), (OWN_HOST, 1)
-    owner.add(box, connection := tcp._Connection(owner, box))
+    owner.add(box, connection := tcp.Connection(owner, box))
     with socket.create_server((OWN_HOST, 0)) as server:
         loop = asyncio.get_running_loop()
         await loop.create_connection(lambda: connection, *server.getsockname())

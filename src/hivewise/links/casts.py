@@ -137,10 +137,10 @@ class Casts(Stream):
             kind, length = _CAST_FRAME.unpack_from(payload, start)
             first = start + (COPY_BYTES if kind == COPY else HEAD_BYTES)
             start += HEAD_BYTES + length
+            if kind not in (CAST, COPY):
+                continue
             try:
-                messages = (
-                    endpoint.decode_many(payload[first:start]) if kind in (CAST, COPY) else []
-                )
+                messages = endpoint.decode_many(payload[first:start])
             except UNREADABLE:
                 continue
             for message in messages:

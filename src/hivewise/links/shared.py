@@ -54,6 +54,8 @@ class Shared:
         """The casts that are worth reading however long they have waited."""
         self.on_large_unheeded: Callable[[Address], None] = lambda address: None
         """A large packet to a peer that this node dialled has been sent several times, in vain."""
+        self.on_loss: Callable[[Address], None] = lambda address: None
+        """Packets to or from such a peer are being lost, perhaps for their size."""
         self.malformed = 0
         self.last_sample = 0.0, -inf
         """The latest round trip on any link, and when. A new link goes by it."""

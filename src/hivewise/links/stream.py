@@ -76,6 +76,10 @@ class Stream(Frames):
     def backlog_bytes(self) -> int:
         return len(self._backlog or b"")
 
+    @property
+    def flight_bytes(self) -> int:
+        return sum([len(chunk) for _, chunk in self._flight.values()]) if self._flight else 0
+
     def send(self, message: msgspec.Struct) -> None:
         """Deliver once and in order, unless the link ends first."""
         endpoint = self._endpoint
@@ -115,9 +119,7 @@ class Stream(Frames):
             agenda.at(agenda.now, self.lost)  # later, since the caller may be going over links
 
     def _is_in_bulk(self) -> bool:
-        return self.backlog_bytes + sum([len(one) for _, one in (self._flight or {}).values()]) > (
-            _BULK_BYTES
-        )
+        return self.backlog_bytes + self.flight_bytes > _BULK_BYTES
 
     def _write_ack(self) -> None:
         early = 0
@@ -156,15 +158,15 @@ class Stream(Frames):
             self._unsent = []
         self._unsent.append(DATA_FRAME.pack(kind, length, number, int(now * 1000) & 0xFFFF) + chunk)
 
-    def _acknowledged(self, following: int, early: int) -> bool:
-        """Returns whether nothing is left in flight."""
-        flight = self._flight or {}
+    def _acknowledged(self, following: int, early: int) -> int:
+        """Returns how many more bytes have arrived."""
+        flight, arrived = self._flight or {}, 0
         for number in list(flight):
             if number < following or early >> number - following & 1:
-                del flight[number]
+                arrived += len(flight.pop(number)[1])
         self._acked = min(flight) if flight else self._numbered
         self._flight = flight or None
-        return not flight
+        return arrived
 
     def _on_data(self, payload: bytes, start: int, end: int) -> None:
         kind, _, number, stamp = DATA_FRAME.unpack_from(payload, start)

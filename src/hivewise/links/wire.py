@@ -16,6 +16,8 @@ PAIR: Final = "+"
 
 MAX_PACKET: Final = 1200
 MAX_PAYLOAD: Final = 1160
+SMALL_BYTES: Final = 400
+"""Any IP path carries a packet or a chunk of this size."""
 MAX_OLD_KNOCKS: Final = 1024
 """So many addresses wait for a reader."""
 MAX_EARLY: Final = 800

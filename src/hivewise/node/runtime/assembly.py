@@ -90,7 +90,7 @@ async def serve(
             with _setting("tcp_port", config.tcp_port):
                 closing.callback((await device.driver.listen_on_tcp(config.tcp_port)).close)
         elif config.tcp_port:
-            device.driver.fall_back_on_tcp(config.tcp_port)
+            device.peering.fall_back_on_tcp(config.tcp_port)
         closing.push_async_callback(device.peering.close)
         listeners = await closing.enter_async_context(AsyncExitStack())
         closing.push_async_callback(device.stop)  # first, so that pending questions get replies

@@ -303,7 +303,9 @@ class Depositing:
             else self._pacer.due_at()
         )
 
-    def due(self, lease_s: float, homes: list[int], ahead_s: float) -> list[Leased]:
+    def due(
+        self, lease_s: float, homes: list[int], ahead_s: float, room: int = BATCH_BYTES
+    ) -> list[Leased]:
         """The records to send now. With no lease it sends offers, to be asked for through `homes`.
 
         The hubs' common clock is `ahead_s` ahead of this node's.
@@ -323,7 +325,7 @@ class Depositing:
         self._compare_maps()
         if self._agenda.now > self.changed_at + GRACE_S:
             self._news = {}
-        room, records, held = BATCH_BYTES, list[Leased](), list[Turn]()
+        records, held = list[Leased](), list[Turn]()
         while room > 0 and self._news_again:
             room -= self._tell_again(self._news_again.pop(), records)
         while room > 0 and not self._jobs and (turn := pacer.take()) is not None:

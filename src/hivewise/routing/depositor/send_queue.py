@@ -10,6 +10,7 @@ from math import inf
 from typing import Final
 
 from hivewise.links.agenda import Agenda
+from hivewise.links.link import Link
 from hivewise.routing.records import HELD_S, LEAST_SHARE, LIVE_S
 
 # A record's rank. The lowest goes first.
@@ -19,7 +20,9 @@ ADDS: Final = 2
 RENEWS: Final = 3
 
 BATCH_BYTES: Final = 32_000
-"""Sent at once. A withdrawal may wait for so much, which takes a poor uplink a second."""
+"""The most that is sent at once."""
+_UNMEASURED_BYTES: Final = 8_000
+"""A link is given so much more than it has just carried. That takes a poor uplink a second."""
 _WINDOW_BYTES: Final = 3 * BATCH_BYTES
 """Sent, and not yet with the keepers. Each rank may exceed the next by a third of that."""
 _LEAST_WINDOW_BYTES: Final = 1000
@@ -30,6 +33,13 @@ _APART_S: Final = 30.0
 """Between resends on a side that can give no receipt, once its keepers have the record."""
 REFRESH_S: Final = 55.0
 """Between renewals of live offers, and of deposits where no keeper's table is whole."""
+
+
+def room_on(link: Link) -> int:
+    """For the next batch. A withdrawal cannot overtake what is on a link, so that is kept short."""
+    allowed = _UNMEASURED_BYTES + int(link.crossed_bytes)
+    room = min(allowed - link.flight_bytes - link.backlog_bytes, BATCH_BYTES)
+    return room if room >= _UNMEASURED_BYTES // 2 and link.backlog_bytes <= _UNMEASURED_BYTES else 0
 
 
 class Turn:
