@@ -121,10 +121,9 @@ def test_a_full_entry_takes_only_news_and_has_the_keepers_label(monkeypatch, roa
     story.publish("van", {ROAD: 0})
     story.run(2)
     assert story.ask("f0", ROAD).node is None
-    if roads == 128 and not story.status("van").shared_s:  # this backlog may be over by now
-        assert story.ask("f0", last).node == "van"
-    else:
-        assert story.status("van").shared_s and not story.ask("f0", last).vouched
+    is_waiting, asked = story.status("van").shared_s, story.ask("f0", last)
+    has_come = roads == 128 and asked.node == "van"  # this backlog may have got so far by now
+    assert has_come or (is_waiting and not asked.vouched)
     receipts(story, "van", 400)
 
 

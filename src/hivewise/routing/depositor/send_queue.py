@@ -22,7 +22,8 @@ RENEWS: Final = 3
 BATCH_BYTES: Final = 32_000
 """The most that is sent at once."""
 _UNMEASURED_BYTES: Final = 8_000
-"""A link is given so much more than it has just carried. That takes a poor uplink a second."""
+"""A link is given what it carries in a second, or this much while its replies are prompt."""
+_QUEUED_S: Final = 1.0
 _WINDOW_BYTES: Final = 3 * BATCH_BYTES
 """Sent, and not yet with the keepers. Each rank may exceed the next by a third of that."""
 _LEAST_WINDOW_BYTES: Final = 1000
@@ -37,9 +38,10 @@ REFRESH_S: Final = 55.0
 
 def room_on(link: Link) -> int:
     """For the next batch. A withdrawal cannot overtake what is on a link, so that is kept short."""
-    allowed = _UNMEASURED_BYTES + int(link.crossed_bytes)
+    least = _UNMEASURED_BYTES if link.resend_s < _QUEUED_S else _UNMEASURED_BYTES // 4
+    allowed = max(least, int(2 * link.crossed_bytes))
     room = min(allowed - link.flight_bytes - link.backlog_bytes, BATCH_BYTES)
-    return room if room >= _UNMEASURED_BYTES // 2 and link.backlog_bytes <= _UNMEASURED_BYTES else 0
+    return room if 2 * room >= least and link.backlog_bytes <= _UNMEASURED_BYTES else 0
 
 
 class Turn:
