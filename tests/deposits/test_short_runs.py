@@ -7,6 +7,7 @@ import shutil
 import sys
 import time
 from pathlib import Path
+from random import Random
 
 import pytest
 
@@ -15,10 +16,13 @@ from hivewise.api.errors import BadRequest, Unavailable
 from hivewise.lab.sim.story import Story
 from hivewise.node import syncing
 from hivewise.node.config import load_config
+from hivewise.node.editions.shelf import Shelf
 from hivewise.node.folder import Folder
 from tests.client.conftest import box, town
 from tests.client.town import answered, trips
 from tests.deposits.town import ROAD, Town
+from tests.editions.publishing import SPLIT, ask, hand_to, publish, write_map
+from tests.editions.publishing import hivewise as run
 
 __all__ = ["box", "town"]
 
@@ -121,3 +125,59 @@ async def test_a_check_in_within_the_millisecond_in_which_it_began_counts(town, 
         stamp_s = node.device.desk.router.status().viewed_at
     assert await syncing._rest_s(node.device, stamp_s + 0.0009) > 0
     assert await syncing._rest_s(node.device, stamp_s + 1) == 0
+
+
+async def go_on_as_before(town, authority):
+    await publish(town, SPLIT)
+
+
+async def start_a_new_register(town, authority):
+    source, built = write_map(town, "next.csv", SPLIT), town.folder / "next.map"
+    await run("map", "build", source, "--out", built)
+    await run("ca", "publish", authority, "--map", built, "--new-register")
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("seed", range(6))
+async def test_a_phone_that_is_killed_after_done_has_left_nothing_undone(
+    town, box, monkeypatch, seed
+):
+    """Each run follows some trips, erases, editions and failed fetches."""
+    draw, owner, known = Random(seed), box[1], {2: True}
+    await owner.init()
+    await publish(town, {n: road for n, road in SPLIT.items() if n != 173})
+    edition = await hand_to(town, "box", owner)
+    config = town.configure("phone", seeds=(box[0].peer,), made_up_trips=True)
+    add_part, failures = Shelf.add_part, []
+
+    def fail_or_add(*part):
+        if failures:
+            raise failures.pop()
+        return add_part(*part)
+
+    monkeypatch.setattr(Shelf, "add_part", fail_or_add)
+    for step, change in enumerate([None, [go_on_as_before, start_a_new_register][seed % 2], None]):
+        if change:
+            await change(town, town.authority.folder)
+            edition = await hand_to(town, "box", owner)
+            failures += [OSError("no room")] * (seed % 3 == 0)
+        async with hivewise.embed(config, http=False) as phone:
+            if step and draw.random() < 0.5:
+                await phone.erase(segments=[road := draw.choice(sorted(known))])
+                known[road] = False
+            for road in {2, 20 + step} if not step else {20 + step}:
+                await phone.observe(trips(road))
+                known[road] = True
+            assert (await phone.sync(60)).done
+            assert (await phone.status()).edition == edition
+            for road, is_known in known.items():
+                assert ((await ask(owner, road)).outcome == "answer") == is_known, road
+
+
+@pytest.mark.long
+async def test_a_run_whose_last_save_does_not_end_is_not_done(town, box, monkeypatch):
+    await box[1].init()
+    node, phone = await town.start("phone", seeds=(box[0].peer,))
+    assert (await phone.sync(60)).done
+    monkeypatch.setattr(node.device, "notify", lambda event: asyncio.sleep(3))
+    assert not (await phone.sync(2)).done

@@ -184,6 +184,30 @@ async def test_a_box_whose_disk_takes_nothing_obeys_revocations(town, monkeypatc
     await withdrawn(box, 90)
 
 
+async def test_a_sync_is_done_only_with_the_visit_that_is_due_and_does_not_wait_to_try(
+    town, monkeypatch
+):
+    def call(*request):
+        if is_down:
+            raise Unavailable("it is down")
+        return real_call(*request)
+
+    is_down, real_call = False, enrolling.Copies.call
+    monkeypatch.setattr(enrolling.Copies, "call", call)
+    monkeypatch.setattr(enrolling.random, "uniform", lambda least, most: 1000)  # each wait is long
+    await town.serve()
+    await town.run("box")
+    town.give_token("van", "van", first=True)
+    async with embed(town.settings("van"), http=False) as van:
+        assert (await van.sync(60)).done
+    (notes := town.folder / "van" / "data" / "enrolment").unlink()  # so a visit is due
+    is_down = True
+    async with embed(town.settings("van"), http=False) as van:
+        assert not (await van.sync(3)).done
+        is_down = False
+        assert (await van.sync(60)).done and notes.exists()
+
+
 async def test_nodes_restart_and_answer_with_no_service(town):
     service = await town.serve()
     process, box = await town.run("box")

@@ -104,6 +104,7 @@ class Device:
         editions.turn, editions.on_doubt = self.driver, self._doubt
         editions.authorities = lambda: self.peering.credentials.authorities
         self.enrolment_due_in_s: Callable[[], float] = lambda: inf
+        self.try_enrolment_now: Callable[[], None] = lambda: None
         self.before_sleep: Callable[[], None] = lambda: None
         self._needs_restart: list[str] = []
         self._reloaded: list[str] = []

@@ -91,6 +91,7 @@ class Enrolling:
         self._writing: asyncio.Future[None] | None = None
         self._has_checked_lists = False
         self._replies, self._is_unanswered, self._lost_since = (0, 0), False, inf
+        self._woken, self._is_visiting = asyncio.Event(), False
 
     async def prepare(self) -> None:
         """Fetches what the node cannot start without. If it has all that, it calls nobody."""
@@ -111,10 +112,10 @@ class Enrolling:
     async def keeping(self, device: Device) -> AsyncIterator[None]:
         if device.peering.credentials.identity.lacks_pseudonym:
             self._notes.due_at = 0.0
-        peering = device.peering
         device.enrolment_due_in_s = lambda: (
-            _RETRY_S if peering.service_failure else self._due_in_s(peering.credentials)
+            0.0 if self._is_visiting else self._due_in_s(device.peering.credentials)
         )
+        device.try_enrolment_now = self._woken.set
         task = asyncio.create_task(self._keep(device))
         try:
             yield
@@ -127,14 +128,17 @@ class Enrolling:
         while True:
             token = self._token()
             is_out = not peering.admitted or self._is_lost(device)
-            if token and token != tried:
+            if self._woken.is_set() or (token and token != tried):
                 retry_s, retry_at, tried = 0.0, -inf, token
+                self._woken.clear()
             await self._take_retired(device)
             wait_s = retry_at - time.monotonic()
             if not (token or is_out or peering.service_failure):
                 retry_s, wait_s = 0.0, self._due_in_s(peering.credentials)
             if wait_s > 0:
-                await asyncio.sleep(min(wait_s, _CLOCK_CHECK_S))
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(min(wait_s, _CLOCK_CHECK_S)):
+                        await self._woken.wait()
                 continue
             await self._try_to_visit(device)
             is_urgent = self._config.kind == "fog" or peering.credentials.expires_at < time.time()
@@ -168,7 +172,7 @@ class Enrolling:
         return time.monotonic() > self._lost_since + _LOST_S
 
     async def _try_to_visit(self, device: Device) -> None:
-        peering, failure = device.peering, ""
+        peering, failure, self._is_visiting = device.peering, "", True
         try:
             await self._bring_up_to_date(device)
         except _FAILURES as error:
@@ -179,7 +183,7 @@ class Enrolling:
             if not peering.admitted or left_s < self._notes.life_s / 2 or self._lost_since < inf:
                 self._copies.pass_over()  # this one may have a wrong clock, or old files
             self._is_unanswered = False
-        peering.service_failure = failure
+        peering.service_failure, self._is_visiting = failure, False
 
     async def _bring_up_to_date(self, device: Device) -> None:
         try:

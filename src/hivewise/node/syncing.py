@@ -26,11 +26,15 @@ async def sync(device: Device, budget_s: float) -> Synced:
     with suppress(TimeoutError):
         async with asyncio.timeout(budget_s - min(_SAVING_S, budget_s / 2)):
             await device.peering.notify("woke")
+            device.editions.try_now()
+            device.try_enrolment_now()
             while (rest_s := await _rest_s(device, began)) <= 0:
                 await asyncio.sleep(_LOOK_S)
-    with suppress(TimeoutError):
+    try:
         async with asyncio.timeout(began + budget_s - clock()):
             await asyncio.shield(device.notify("will_sleep"))
+    except TimeoutError:
+        rest_s = 0.0
     release_s = device.archive.store.next_release_in_s
     wait_s = rest_s if rest_s > 0 else min(RETRY_S, release_s if release_s > 0 else RETRY_S)
     next_run_at = dt.datetime.fromtimestamp(int(time.time() + wait_s) + 1, dt.UTC)
@@ -38,15 +42,18 @@ async def sync(device: Device, budget_s: float) -> Synced:
 
 
 async def _rest_s(device: Device, began: float) -> float:
-    """How long the node could now sleep. It is 0 or less while it has something to do."""
+    """How long the node could now sleep. It is 0 or less while it has something to do.
+
+    Each part must say yes. One that has failed, or that is not there to ask, has said nothing.
+    """
     if not await device.bring_model_up_to_date() or device.peering.shared_until():
         return 0.0
     waits = [LONGEST_REST_S, device.archive.store.next_release_in_s, device.enrolment_due_in_s()]
-    if (router := device.desk.router) is not None:
-        with device.driver:
-            routed = router.status()
-        # Only a hub that has answered in this run can say that the keepers still have everything.
-        if routed.viewed_at + _STAMP_S < began or device.editions.is_behind:
-            return 0.0
-        waits.append(routed.rest_s)
-    return min(waits)
+    if (router := device.desk.router) is None:  # it may be between two maps
+        return min(waits) if device.controls.suspended else 0.0
+    with device.driver:
+        routed = router.status()
+    # Only a hub that has answered in this run can say that the keepers still have everything.
+    if routed.viewed_at + _STAMP_S < began or device.editions.is_behind:
+        return 0.0
+    return min(*waits, routed.rest_s)

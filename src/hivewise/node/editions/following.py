@@ -78,6 +78,7 @@ class Following:
         self._shelf = Shelf(config.data)
         self._file = KeptFile(config.data / _HELD, stale_is_useful=True)
         self._changed, self._adopting = asyncio.Event(), asyncio.Lock()
+        self._woken = asyncio.Event()
         self._failures: dict[str, str] = {}
         self._task: asyncio.Task[None] | None = None
         self._last_given: int | None = None
@@ -109,8 +110,13 @@ class Following:
 
     @property
     def is_behind(self) -> bool:
-        """Whether it is taking a newer edition, and has not failed to."""
-        return self._notices.chosen != self._notices.held and "chosen" not in self._failures
+        """Whether it has yet to take a newer edition, or to hear whether there is one."""
+        notices = self._notices
+        return notices.chosen != notices.held or notices.is_awaited or self._adopting.locked()
+
+    def try_now(self) -> None:
+        """Ends the wait after a failure, since the app may run for only seconds."""
+        self._woken.set()
 
     def may_misfile(self) -> bool:
         """Whether its trips may lie under the wrong hours, so that its answers need a label."""
@@ -237,7 +243,10 @@ class Following:
                 self._failures["chosen"] = f"cannot take the network's edition: {error}"
                 is_expected = isinstance(error, HivewiseError | FileError | OSError)
                 _log.error("%s", self._failures["chosen"], exc_info=not is_expected)
-                await asyncio.sleep(retry_s)
+                self._woken.clear()
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(retry_s):
+                        await self._woken.wait()
                 retry_s = min(2 * retry_s, LONGEST_RETRY_S)
 
     async def _settle(self, own_map: CityMap) -> MapName | None:

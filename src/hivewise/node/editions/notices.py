@@ -92,6 +92,17 @@ class Notices:
                     yield link, held
 
     @property
+    def is_awaited(self) -> bool:
+        """Whether no hub that it has called has spoken yet, or a header is on its way."""
+        if not self._heeded:
+            return any(link.session.dialled for link in self._all)
+        return any(
+            (each.notice.number, each.notice.standing) > (self._notice.number, 0)
+            for each in self._heeded.values()
+            if each.notice and not (each.held or each.unreadable)
+        )
+
+    @property
     def has_other_rules(self) -> bool:
         return self._notice.other_rules
 
