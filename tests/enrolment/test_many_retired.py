@@ -3,6 +3,7 @@
 import random
 import time
 import tracemalloc
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -100,3 +101,23 @@ async def test_one_more_retired_key_unpacks_only_its_own_record(city, monkeypatc
     keeper.catch_up()
     assert len(unpacked) == 1
     assert [keeper.serves(phone.identity) for phone in phones] == [False] + [True] * 19
+
+
+@pytest.mark.source
+def test_one_more_retired_key_hands_a_keeper_one_mark_and_the_disk_one_list(city, monkeypatch):
+    retire(city, range(1 << 60, (1 << 60) + 200))
+    known, handed, added = city.known, [], []
+    host = SimpleNamespace(
+        wire=SimpleNamespace(revocations=known),
+        agenda=None,
+        settings=SimpleNamespace(alias_key=b""),
+    )
+    keeper, marks = seals.Seals(host), known.marks
+    monkeypatch.setattr(
+        known, "marks", lambda *since: handed.extend(marks(*since)) or marks(*since)
+    )
+    known.on_added, known.on_unsaved = added.append, lambda: added.append(known.save())
+    retire(city, [1 << 61])
+    keeper.follow()
+    assert handed == [1 << 61] and keeper.marks == set(marks())
+    assert [len(item) < 1200 for item in added] == [True]

@@ -143,9 +143,11 @@ class Revocations(Protocol):
     def missing(self, their_digest: bytes, hub: bool) -> list[bytes]:
         """Signed items that a peer lacks, to be delivered in order. A phone needs only hubs'."""
 
-    def marks(self) -> list[int]:
-        """All that is revoked, `key_mark`s included, the latest last. It may be long, so watch
-        `digest` first."""
+    times_forgotten: int
+    """While this stays the same, `marks` only grows at its end."""
+
+    def marks(self, known: int = 0) -> list[int]:
+        """All that is revoked but for the first `known`, `key_mark`s included, the latest last."""
 
     def spares_boxes(self, mark: int) -> bool:
         """Whether only the enrolment service has listed it."""

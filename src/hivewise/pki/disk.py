@@ -4,6 +4,7 @@ import errno
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from typing import IO, Any, BinaryIO, Final
 
@@ -20,6 +21,14 @@ def write_new(path: Path, data: bytes, *, secret: bool = False) -> None:
 def write_over(path: Path, data: bytes, *, secret: bool = False) -> None:
     with replacing(path, secret=secret) as file:
         file.write(data)
+
+
+def append(path: Path, data: bytes) -> None:
+    """To a secret file, which may be new."""
+    with open(path, "ab", opener=partial(os.open, mode=0o600)) as file:
+        file.write(data)
+        sync_file(file)
+    sync_folder(path.parent)
 
 
 @contextmanager

@@ -7,6 +7,8 @@ import os
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
+from io import BytesIO
 from pathlib import Path
 from typing import Final
 
@@ -15,7 +17,7 @@ import msgspec
 from hivewise.node.threads import in_thread
 from hivewise.pki.bulletin import Bulletin, RevocationList, verify_hubs
 from hivewise.pki.certs import Credentials
-from hivewise.pki.disk import sync_folder, write_new, write_over
+from hivewise.pki.disk import append, sync_folder, write_new, write_over
 from hivewise.pki.identity import BACKDATE_S, DAY_S, CertificateError, Roots
 from hivewise.pki.stamps import is_original, note_original, remove_notes
 
@@ -26,6 +28,7 @@ HUBS_FILE: Final = "hubs"
 REVOCATIONS_FILE: Final = "revocations"
 _FOLDER_FILE: Final = "data-folder"
 _DIGEST_BYTES: Final = 8
+_LEAST_TAIL_BYTES: Final = 16_000
 
 _log = logging.getLogger(__name__)
 
@@ -92,15 +95,18 @@ class KeptFile:
             while self._unsaved is not None:
                 await asyncio.sleep(self._written_at + WRITE_EVERY_S - time.monotonic())
                 make, self._unsaved = self._unsaved, None
-                content = make()
-                if (checksum := _digest(content)) != self._checksum:
-                    self._written_at = time.monotonic()
-                    await in_thread(self._write, checksum, content)
+                await self._store(make)
                 if self._checksum is None and self._unsaved is None:
                     self._refused = make
                     self._retry = asyncio.get_running_loop().call_later(RETRY_S, self.save, make)
         finally:
             self._writer = None
+
+    async def _store(self, make: Callable[[], bytes]) -> None:
+        content = make()
+        if (checksum := _digest(content)) != self._checksum:
+            self._written_at = time.monotonic()
+            await in_thread(self._write, checksum, content)
 
     def _write(self, checksum: bytes, content: bytes) -> None:
         try:
@@ -116,6 +122,54 @@ class KeptFile:
                 with suppress(OSError):
                     self._path.unlink()
                     sync_folder(self._path.parent)
+
+
+class GrowingFile(KeptFile):
+    """A list of signed items. New ones are appended to a second file, until that is an eighth of
+    the first. So an item costs about nine times its size in writes, however long the list is.
+    """
+
+    def __init__(self, path: Path) -> None:
+        super().__init__(path, stale_is_useful=True)
+        self._tail = path.with_name(f"{path.name}-added")
+        self._added = bytearray()
+        self._room = -1
+        """What may still be appended: at first nothing, since a tail can end in half an item."""
+        self._is_outdated = False
+        """Whether the list has changed in any other way than by what was added."""
+
+    def load(self) -> bytes:
+        whole, tail, added = super().load(), BytesIO(_read(self._tail)), list[bytes]()
+        while head := tail.read(4 + _DIGEST_BYTES):
+            if head != _head(item := tail.read(int.from_bytes(head[:4]))):
+                break
+            added.append(item)
+        if not (whole and added):
+            return whole
+        return msgspec.msgpack.encode(msgspec.msgpack.decode(whole, type=list[bytes]) + added)
+
+    def save(self, content: Callable[[], bytes]) -> None:
+        self._is_outdated = True
+        super().save(content)
+
+    def add(self, content: Callable[[], bytes], item: bytes) -> None:
+        """`content` gives the whole list with that item, as for `save`."""
+        self._added += _head(item) + item
+        super().save(content)
+
+    async def _store(self, make: Callable[[], bytes]) -> None:
+        added, self._added = bytes(self._added), bytearray()
+        self._room -= len(added)
+        if self._room >= 0 and not self._is_outdated:
+            self._written_at = time.monotonic()
+            with suppress(OSError):  # the whole is then written, and any failure of that is told
+                return await in_thread(append, self._tail, added)
+        self._room, self._is_outdated, content = -1, False, make()
+        await super()._store(lambda: content)
+        if self._checksum is not None:
+            with suppress(OSError):
+                await in_thread(partial(self._tail.unlink, missing_ok=True))
+                self._room = max(len(content) // 8, _LEAST_TAIL_BYTES)
 
 
 class MemoryFile(KeptFile):
@@ -141,6 +195,10 @@ def _digest(content: bytes) -> bytes:
     return hashlib.sha256(content).digest()[:_DIGEST_BYTES]
 
 
+def _head(item: bytes) -> bytes:
+    return len(item).to_bytes(4) + _digest(item)
+
+
 def read_bulletin(source: Path, authority: Roots) -> Bulletin:
     """What a hub's data folder, or a `revoked.pem`, holds of this authority's."""
     if not source.is_dir():
@@ -149,7 +207,7 @@ def read_bulletin(source: Path, authority: Roots) -> Bulletin:
             raise CertificateError(f"{source} lacks revocations, since it is a phone's or too old")
         return found
     hubs = verify_hubs(authority, KeptFile(source / HUBS_FILE).load())
-    saved = KeptFile(source / REVOCATIONS_FILE).load()
+    saved = GrowingFile(source / REVOCATIONS_FILE).load()
     if hubs is None or not saved:
         raise CertificateError(
             f"{source} is no data folder of this authority's hubs: "

@@ -78,7 +78,7 @@ class Seals:
         self.services: set[int] = set()
         """Those of the marks that are of whole services."""
         self._in_order: list[int] = []
-        self._blocks, self._sums = b"", array("Q", [0])
+        self._blocks, self._sums = bytearray(), array("Q", [0])
         """The marks again, and the checksum of each number of them."""
         self._counts: dict[int, int] = {}
         self._signers: set[bytes] = set()
@@ -92,6 +92,7 @@ class Seals:
         """What is left of a job that has been begun, by its zone and first mark."""
         self._is_resting = self._seeks_signers = False
         self._as_of = self._revocations.digest()
+        self._times_forgotten = self._revocations.times_forgotten
         self._take_marks()
 
     def watch(
@@ -156,16 +157,18 @@ class Seals:
         return zone in self._owed[0] or zone in self._owed[1]
 
     def _take_marks(self) -> None:
-        marks, known = self._revocations.marks(), len(self._in_order)
-        if marks[:known] != self._in_order:  # some have been forgotten
+        if self._times_forgotten != self._revocations.times_forgotten:
+            self._times_forgotten = self._revocations.times_forgotten
+            marks = self._revocations.marks()
             still = self.marks.intersection(marks)
             done = still.intersection(self._in_order[: self._count(self.checked_by)])
             first = next((at for at, mark in enumerate(marks) if mark not in done), len(marks))
             self.marks, self._in_order, self._owed = set(), [], ({}, {})
             self._untried = {}
-            self._blocks, self._sums, new = b"", array("Q", [0]), marks
+            self._blocks, self._sums, new = bytearray(), array("Q", [0]), marks
         else:
-            new, first = marks[known:], known
+            first = len(self._in_order)
+            new = self._revocations.marks(first)
         self.marks.update(new)
         self.services.update([mark for mark in new if mark < _SERVICES])
         self._in_order += new
@@ -180,9 +183,13 @@ class Seals:
         if checksum == self.checksum:
             return len(self._in_order)
         if checksum not in self._counts:
-            at = self._sums.tobytes().rfind(array("Q", [checksum]).tobytes())
-            self._counts[checksum] = 0 if at % 8 else at // 8
+            recent = max(len(self._sums) - AT_ONCE, 0)  # most hubs are only a few behind
+            self._counts[checksum] = self._find(checksum, recent) or self._find(checksum, 0)
         return self._counts[checksum]
+
+    def _find(self, checksum: int, first: int) -> int:
+        at = self._sums[first:].tobytes().rfind(array("Q", [checksum]).tobytes())
+        return 0 if at % 8 else first + at // 8
 
     def _marks_of(self, record: Record, first: int) -> list[int]:
         is_hashed = len(record.seal) <= _TAG
@@ -198,7 +205,7 @@ class Seals:
         """A block for each mark from that one on, which starts with its seal."""
         if hashed:
             return b"".join([seal_of(m, zone).ljust(_BLOCK) for m in self._in_order[first:]])
-        return _encrypted(self._blocks[first * _BLOCK :], zone)
+        return _encrypted(bytes(self._blocks[first * _BLOCK :]), zone)
 
     def _binds(self, marks: list[int], record: Record) -> bool:
         is_a_phones = record.node.startswith(ALIAS_MARK)
