@@ -1,5 +1,8 @@
 """A device's reply when a keeper asks it live."""
 
+from itertools import islice
+from typing import Final
+
 from hivewise.model.context import ANY_HOUR, SLOT_MASK, Context, context_of, split, zone_for
 from hivewise.routing.asker.questions import Expert
 from hivewise.routing.depositor.records import Depositing
@@ -8,6 +11,9 @@ from hivewise.routing.messages import Ask, Item, Reply, Request
 from hivewise.routing.rpc.admission import Visit, Visits
 from hivewise.routing.rpc.neighbour import Neighbour
 from hivewise.routing.rpc.pressure import ASK, OPINION
+
+MOST_TOLD: Final = 64
+"""Answers beside one reply. An expert with no more in a zone gives all with its first opinion."""
 
 
 class Answering:
@@ -37,8 +43,11 @@ class Answering:
         own = None if zone is None else self._depositing.zones.get(zone)
         if own is not None and not self._host.outdated():
             reply.digest = own.digest
-            for context in () if ask.digest in (None, own.digest) else sorted(own.contexts):
-                if (one := answer(context)) is not None:
+            wanted = [context_of(segment, slot) for segment, slot in ask.more[:MOST_TOLD]]
+            if ask.digest not in (None, own.digest):
+                wanted = sorted(islice(own.contexts, MOST_TOLD))
+            for context in wanted:
+                if context in own.contexts and (one := answer(context)) is not None:
                     segment, slot = split(context)
                     reply.items.append(Item(segment, slot, one.version, one.estimate))
         return reply

@@ -116,7 +116,7 @@ class Lending:
         now, table = self._agenda.now, lent.table
         table.go_by(self._host.calendar())
         experts = [
-            (one.digest, one.lost, one.leads > 0 and now < one.asked_at + LEASE_S)
+            (one.digest, one.pages, one.lost, one.leads > 0 and now < one.asked_at + LEASE_S)
             for one in lent.experts.values()
         ]
         return table.generation, table.standing.vouches(self._hearing, now), experts
@@ -125,10 +125,10 @@ class Lending:
         earlier, old = lent.experts, lent.replies
         asked = [context for context in lent.table.contexts() if not is_coarse(context)]
         best = nlargest(_CONTEXTS, asked, key=lent.table.offer_count)
-        keys: dict[Key, None] = {(context, None): None for context in best} | lent.asked_for
+        keys: dict[Key, None] = lent.asked_for | {(context, None): None for context in best}
         lent.experts, lent.changes = {}, lent.changes + 1
         for expert in earlier.values():
-            expert.leads = 0
+            expert.leads, expert.lent = 0, {}
         now, table, before = self._agenda.now, lent.table, lent.made_in
         lent.made_in = table.generation, table.standing.vouches(self._hearing, now)
         for key in [*keys, *[key for key in old if key not in keys]]:
@@ -161,10 +161,11 @@ class Lending:
                 led = True
                 continue
             held = offer.held
-            one = lent.experts.get(held) or earlier.get(held) or Watched(held)
-            lent.experts[held] = one
+            one = lent.experts.get(held) or earlier.get(held) or Watched(context, offer)
+            lent.experts[held], one.lent[context] = one, offer
             one.leads += 0 if led else len(ranking)
-            heard &= place >= _VOICES or one.lost or one.asked_at > (-inf if led else now - LEASE_S)
+            asked_at = min(one.asked_at, offer.asked_at)
+            heard &= place >= _VOICES or one.lost or asked_at > (-inf if led else now - LEASE_S)
             led |= not one.lost
         return heard
 

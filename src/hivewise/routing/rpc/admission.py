@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from typing import Final
 
+from hivewise.links.frames import FRAME_BYTES
 from hivewise.routing.greetings import encode, in_ms
 from hivewise.routing.interface import MAX_DEADLINE_S, Host
 from hivewise.routing.messages import Ping, Replies, Reply, Request, View, read
@@ -110,7 +111,7 @@ class Visits:
         """None for a resend."""
         earlier = self._recent.get(request.id)
         if earlier is not None and earlier.link is link:
-            if earlier.sent:
+            if 0 < len(earlier.sent) <= FRAME_BYTES:  # the stream resends a larger one itself
                 link.recast(earlier.sent)
             else:
                 link.keep_alive()

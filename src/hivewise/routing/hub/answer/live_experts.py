@@ -6,7 +6,7 @@ from math import inf
 from typing import Final
 
 from hivewise.model.context import Context, context_of, split
-from hivewise.routing.answering import Answering
+from hivewise.routing.answering import MOST_TOLD, Answering
 from hivewise.routing.hub.answer.query import Query
 from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.hub.messages import Carried
@@ -34,8 +34,6 @@ _DOUBTED_S: Final = 30.0
 _SLOW_S: Final = 0.15
 _QUIET_S: Final = 10.0
 """A live phone is heard by each of its homes more often than this."""
-_FEW: Final = 64
-"""An expert with up to so many answers in a zone gives them all with its first opinion."""
 
 
 class Fetching:
@@ -107,7 +105,7 @@ class Live:
             self.asks_via_home += bool(carriers)
             ask.query, ask.claim = query.app_id, query.claim
             patience_s = min(max(patience_s, query.deadline - fetching.began_at), _GIVE_UP_S)
-        elif offer.answer is None and 1 < len(held.contexts) <= _FEW:
+        elif offer.answer is None and 1 < len(held.head.offers) <= MOST_TOLD:
             ask.digest, self.fetching_all[held] = 0, fetching
         fetching.seats += via
         fetching.link = self._link(offer.node, via)
@@ -193,15 +191,12 @@ class Live:
         held, answer = offer.held, None if reply is None else reply.answer
         if answer is None and fetching.starter is not None:  # a box with no answer is no expert
             fetching.starter.relays = [*fetching.starter.relays, *fetching.seats]
-        genuine = answer is None or (answer.node == offer.node and is_sound(answer))
-        if reply is not None and not reply.reason and genuine:
+        if reply is not None and self.hear(offer, reply, fetching.asked_at):
             # A slow or lossy home gives way to the next.
             held.failures += (
                 self._agenda.now > fetching.began_at + _SLOW_S and self._members.has_boxes
             )
-            if reply.digest:
-                self.renew_zone(held, reply, fetching.asked_at)
-            offer.answer, offer.asked_at, held.failed_at = answer, fetching.asked_at, -inf
+            self._note_failure(held, -inf)
             if (starter := fetching.starter) is not None:
                 starter.reached.append(offer.node)
                 if answer is not None and not held.logged and fetching.context == starter.context:
@@ -216,10 +211,15 @@ class Live:
                 self._retry_later(offer, fetching.context, fetching.retries)
             if (link := fetching.link) is not None and link.open and not link.usable:
                 self._lost.setdefault(link, set()).add(held)
-            held.failed_at, held.failures = self._agenda.now, held.failures + 1
+            held.failures += 1
+            self._note_failure(held, self._agenda.now)
             self._note_miss(offer.node)
         for query in fetching.waiting:
             self.on_news(query)
+
+    def _note_failure(self, held: Held, at: float) -> None:
+        if (table := self._tables.all.get(held.zone)) is not None:
+            table.note_failure(held, at)
 
     def _note_miss(self, node: str) -> None:
         missed = self._missed_at
@@ -237,25 +237,24 @@ class Live:
         own = link is not None and link.member is None and not link.usable
         return own and bool(self._way(held, []))
 
-    def renew_zone(self, held: Held, reply: Reply, asked_at: float) -> None:
-        """One reply shows whether all of that device's answers in the zone still stand."""
-        table, node = self._tables.all.get(held.record.zone), held.record.node
-        stands = reply.digest == held.record.digest
-        told = {context_of(item.segment, item.slot): item for item in reply.items}
-        if table is None or not held.logged:
-            return
-        for context in held.contexts:
-            offer, item = table.offer_by(node, context), told.get(context)
-            if offer is None or offer.deposited:
-                continue
-            if item is not None and is_sound(answer := Answer(node, item.version, item.estimate)):
-                offer.answer, offer.asked_at = answer, asked_at
-            elif offer.answer is not None:
-                offer.asked_at = max(offer.asked_at, asked_at) if stands else -inf
+    def hear(self, offer: Offer, reply: Reply, asked_at: float) -> bool:
+        """Takes an expert's reply to an ask for that offer. False if it is no genuine one."""
+        answer, node, table = reply.answer, offer.node, self._tables.all.get(offer.held.zone)
+        if reply.reason or not (answer is None or (answer.node == node and is_sound(answer))):
+            return False
+        offer.hear(answer, reply.digest, asked_at)
+        for item in reply.items:
+            context = context_of(item.segment, item.slot)
+            other = None if table is None else table.offer_by(node, context)
+            told = Answer(node, item.version, item.estimate)
+            if other is not None and other.word is offer.word and is_sound(told):
+                other.hear(told, reply.digest, asked_at)
+        return True
 
     def link_changed(self, link: Neighbour) -> None:
         for held in self._lost.pop(link, ()):
-            held.failed_at = -inf if link.usable else held.failed_at
+            if link.usable:
+                self._note_failure(held, -inf)
 
     def _retry_later(self, offer: Offer, context: Context, retries: int) -> None:
         if retries < len(_RETRIES_S):

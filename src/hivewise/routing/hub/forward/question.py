@@ -4,7 +4,7 @@ Each leg is admitted, and then has a cached reply, or is consulted for here, or 
 """
 
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 from itertools import islice
 from typing import Final
@@ -25,6 +25,7 @@ from hivewise.routing.hub.membership.view import Membership
 from hivewise.routing.hub.messages import Passed
 from hivewise.routing.hub.placement.next_hop import Ways
 from hivewise.routing.hub.replica.zones import Tables
+from hivewise.routing.hub.storage.sliced_work import Slices
 from hivewise.routing.hub.storage.table import Table
 from hivewise.routing.messages import Claim, PlacedLeg, Question, Reply, Route, read
 from hivewise.routing.params import ALL_LINKED, FULL_MESH, GRACE_S, TRUST_S
@@ -41,6 +42,8 @@ LEAST_TO_ASK: Final = 1
 """The oldest level of phone whose questions are still served."""
 _PATIENCE_S: Final = 0.05
 """Before the second try of a box's own question. A keeper that asks another box takes less."""
+_AT_ONCE: Final = 32
+"""A leg that must first rank more offers takes its turn, since a packet may have a hundred such."""
 
 
 def _labelled(done: Callable[[Reply], None], reply: Reply) -> None:
@@ -59,6 +62,7 @@ class Serving:
         self._consulting, self._timing = consulting, timing
         self._cache, self._forwarding = cache, forwarding
         self._register = register_of(parts.host.city)
+        self._slices = Slices(parts.host.agenda)
         self._routes: dict[int, TakenRoute] = {}
         self._by_age: deque[TakenRoute] = deque()
         """Those that may yet be resent."""
@@ -160,12 +164,25 @@ class Serving:
                 query, chosen = self._query(taken, zone, leg), to == self._members.seat
                 if table is not None and ((chosen and taken.relays) or not self._is_filling(table)):
                     self._visits.charge_in_full()
-                    self._consulting.consult(query)
+                    if table.work_to_rank(query.context) > _AT_ONCE:
+                        self._slices.start(self._consulting_in_turn(query, table))
+                    else:
+                        self._consulting.consult(query)
                 else:
                     onward.append(query)
         if onward:
             self._forwarding.send(taken, onward, to)
         taken.flush()
+
+    def _consulting_in_turn(self, query: Query, table: Table) -> Iterator[int]:
+        while self._agenda.now < query.deadline:
+            if not (work := table.sift_for(query.context, self._agenda.now)):
+                work = table.work_to_rank(query.context)
+                self._consulting.consult(query)
+                yield work
+                return
+            yield work
+        query.finish(refusal("timeout"))
 
     def _from_cache(
         self, taken: Taken, zone: int, table: Table | None, legs: list[PlacedLeg]

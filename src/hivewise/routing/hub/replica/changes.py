@@ -5,6 +5,7 @@ limits only how long it serves the figures.
 """
 
 from collections.abc import Callable, Iterator
+from functools import partial
 from math import inf
 from typing import Final
 
@@ -15,7 +16,7 @@ from hivewise.routing.hub.storage.change_log import Log
 from hivewise.routing.hub.storage.disk import Disk, cut_row, read_row
 from hivewise.routing.hub.storage.packing import is_well_formed, pack, size_of, unpack
 from hivewise.routing.hub.storage.revoked import Seals, has_no_signer
-from hivewise.routing.hub.storage.sliced_work import Slices
+from hivewise.routing.hub.storage.sliced_work import SLICE, Slices
 from hivewise.routing.hub.storage.table import Held, Table, cut_down, is_cut
 from hivewise.routing.interface import LONGEST_LEASE_S, Host
 from hivewise.routing.messages import Record
@@ -27,6 +28,8 @@ SERVED_SHARE: Final = 0.95
 _SPREAD_S: Final = 3.0
 """A revocation has reached every hub by then."""
 _RUN: Final = 64
+_SIFT_S: Final = 0.03
+"""Between slices of sifting, which so takes about a quarter of the processor at most."""
 
 
 class Filing:
@@ -49,6 +52,7 @@ class Filing:
         past.annals.authorities = past.annals.authorities or self._revocations.authorities()
         self._trusts_unsigned = not self._has_signer_fallen()
         self._ageing: set[Table] = set()
+        self._is_sifting = False
         self._started_at = host.agenda.now
         self._swept = past.annals.checked_by, False
 
@@ -272,6 +276,20 @@ class Filing:
         if not self._disk.is_dated and state != self._swept:
             self._swept = state
             self.slices.start(self._sweep_unread(state[1]))
+        if not self._is_sifting:
+            self._sift([table for table in self._tables.values() if table.has_unsifted])
+
+    def _sift(self, tables: list[Table]) -> None:
+        """Crowded rows are made ready for questions while there is nothing else to do."""
+        now, room = self._agenda.now, 0 if self.slices.is_busy or self._agenda.behind else SLICE
+        while tables and room > 0:
+            if tables[-1].has_unsifted:
+                room -= tables[-1].sift(now)
+            else:
+                tables.pop()
+        self._is_sifting = bool(tables)
+        if tables:
+            self._agenda.at(now + _SIFT_S, partial(self._sift, tables))
 
     # The disk
 

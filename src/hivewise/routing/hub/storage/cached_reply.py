@@ -34,6 +34,8 @@ class Cached:
     def __init__(self, body: bytes, kind: str, basis: Basis) -> None:
         self.body, self.kind, self.basis = body, kind, basis
         """The reply has no id, load or path. `kind` is what it is counted as."""
+        self.number = 0
+        """At a keeper: how many it had made by then."""
         self.asked_at, self.query_id, self.keeper = inf, 0, ""
         """At an entry: when it asked, for which of an app's questions, and whom."""
         self.lapses_at = inf

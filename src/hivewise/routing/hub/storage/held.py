@@ -25,6 +25,8 @@ from hivewise.routing.saved import Answers, Packed, PackedItems, named, nameless
 UNLOGGED: Final = -1
 SPOT_BITS: Final = 22
 _HASH_BITS: Final = 40
+_LARGE: Final = 256
+"""A record of more answers stays decoded, or reading one of them would copy them all."""
 _is_tracked: Final = gc.is_tracked
 _untrack: Final = ctypes.PYFUNCTYPE(None, ctypes.py_object)(
     ("PyObject_GC_UnTrack", ctypes.pythonapi)
@@ -87,8 +89,8 @@ class Held:
 
     def hold(self, packed: Packed, until: float, row: bytes | None = None) -> None:
         head = packed.head
-        self._kept = packed if head.homes else row or _bytes_of(packed)
         self.number, self.size = head.number, size_of(packed)
+        self._kept = packed if head.homes or self.size > _LARGE else row or _bytes_of(packed)
         self.until, self.lapses_at = until, until - head.after_ms / 1000
         self.midnight_at = until - packed.coming[0][0] / 1000 if packed.coming else inf
         self.has_figures, self.is_cut = packed.items is not None, is_cut(head)
@@ -114,7 +116,7 @@ class Held:
 
     @property
     def is_live(self) -> bool:
-        return not isinstance(self._kept, bytes)
+        return not isinstance(self._kept, bytes) and bool(self._kept.head.homes)
 
     @property
     def packed(self) -> Packed:
@@ -151,24 +153,59 @@ class Held:
 
 
 @mypyc_attr(acyclic=True)
+class Word:
+    """The digest of its zone that a live expert last gave. All of its record's offers share this,
+    so one reply renews all the answers that came with the same digest, and ends the others.
+    """
+
+    def __init__(self) -> None:
+        self.digest, self.asked_at = 0, -inf
+
+    def hear(self, digest: int, asked_at: float) -> None:
+        is_same = digest == self.digest
+        self.digest, self.asked_at = digest, max(asked_at, self.asked_at) if is_same else asked_at
+
+
+_NO_WORD: Final = Word()
+
+
+@mypyc_attr(acyclic=True)
 class Offer:
     """One device's confidence in one context. A deposit's is made only when that is judged."""
 
     def __init__(
-        self, held: Held, confidence: int, day: int, outline: Estimate, deposit: Answer | None
-    ) -> None:
+        self, held: Held, confidence: int, day: int, outline: Estimate, deposit: Answer | None,
+        word: Word = _NO_WORD,
+    ) -> None:  # fmt: skip
         self.held, self.node, self.confidence, self.day = held, held.node, confidence, day
         self.outline = outline
         """What it is chosen by. For a deposit, that is its estimate."""
         self.deposited = deposit is not None
-        self.answer = deposit
-        self.asked_at = -inf
-        """For a live offer: when the device was asked for `answer`, which may be none."""
+        self.answer, self.word = deposit, word
+        self.digest, self.heard_at = 0, -inf
+        """What came with a live answer, and when that ask began."""
         self._original: Offer | None = None
+
+    @property
+    def asked_at(self) -> float:
+        """For a live offer: when the device was last asked whether `answer` stands."""
+        if self.digest != self.word.digest:
+            return -inf
+        return self.word.asked_at if self.digest else self.heard_at
+
+    @property
+    def is_lost(self) -> bool:
+        """Whether its device missed its last ask."""
+        return self.held.failed_at > -inf
+
+    def hear(self, answer: Answer | None, digest: int, asked_at: float) -> None:
+        """A device that gives no digest speaks only for this answer."""
+        self.answer, self.digest, self.heard_at = answer, digest, asked_at
+        self.word.hear(digest, asked_at)
 
     def copy(self) -> "Offer":
         """For a question that shares its ask with no other."""
-        copy = Offer(self.held, self.confidence, self.day, self.outline, None)
+        copy = Offer(self.held, self.confidence, self.day, self.outline, None, self.word)
         copy._original = self
         return copy
 
@@ -176,6 +213,6 @@ class Offer:
         """This, if it is that offer's copy. The offer then learns its answer."""
         if self._original is not offer:
             return offer
-        if self.asked_at > offer.asked_at:
-            offer.answer, offer.asked_at = self.answer, self.asked_at
+        if self.heard_at > offer.heard_at:
+            offer.answer, offer.digest, offer.heard_at = self.answer, self.digest, self.heard_at
         return self

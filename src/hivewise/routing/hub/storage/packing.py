@@ -238,14 +238,42 @@ def contexts_of(answers: Answers | None) -> list[Context | None]:
 
 
 def place_of(answers: Answers, context: Context) -> int | None:
+    """Devices send their answers in order, so halving finds nearly all. A search finds the rest."""
     segments, entries = answers.segments, answers.entries
     if context >> SLOT_BITS not in segments:
         return None
-    key = _WORD.pack(segments.index(context >> SLOT_BITS) << SLOT_BITS | context & SLOT_MASK)
-    at = entries.find(key)
+    key = segments.index(context >> SLOT_BITS) << SLOT_BITS | context & SLOT_MASK
+    low, high = 0, len(entries) // _SIZE
+    while low < high:
+        middle = (low + high) >> 1
+        if (found := _word(entries, middle * _SIZE)) == key:
+            return middle
+        low, high = (middle + 1, high) if found < key else (low, middle)
+    at = entries.find(_WORD.pack(key))
     while at > 0 and at % _SIZE:
-        at = entries.find(key, at + 1)
+        at = entries.find(_WORD.pack(key), at + 1)
     return None if at < 0 else at // _SIZE
+
+
+def _places(answers: Answers) -> dict[Context, int]:
+    return {one: place for place, one in enumerate(contexts_of(answers)) if one is not None}
+
+
+def differing(old: Answers, new: Answers) -> set[Context]:
+    """The contexts whose answers have come, gone or changed."""
+    places, changed = _places(old), set[Context]()
+    for place, context in enumerate(contexts_of(new)):
+        if context is not None:
+            was = places.pop(context, None)
+            if was is None or not _is_same(old, was, new, place):
+                changed.add(context)
+    return changed.union(places)
+
+
+def _is_same(old: Answers, was: int, new: Answers, place: int) -> bool:
+    before = old.entries[was * _SIZE + 4 : (was + 1) * _SIZE]
+    after = new.entries[place * _SIZE + 4 : (place + 1) * _SIZE]
+    return before == after and old.odd.get(was) == new.odd.get(place)
 
 
 def day_at(answers: Answers, place: int) -> int:
@@ -268,7 +296,7 @@ def overlaid(answers: Answers | None, later: Answers) -> tuple[Answers, set[Cont
     """With the contexts that it changes. A midnight adds no trips, so each keeps its day."""
     old = Answers([], b"") if answers is None else answers
     segments, entries, odd = list(old.segments), bytearray(old.entries), dict(old.odd)
-    changed = set[Context]()
+    changed, places = set[Context](), _places(old)
     for place, served in enumerate(contexts_of(later)):
         item = item_at(later, place) if served is None else None
         context = context_of(item.segment, item.slot) if item is not None else served or 0
@@ -282,7 +310,7 @@ def overlaid(answers: Answers | None, later: Answers) -> tuple[Answers, set[Cont
             if served is None
             else segments.index(segment) << SLOT_BITS | context & SLOT_MASK
         )
-        to = place_of(old, context)
+        to = places.get(context)
         day, to = (
             (day_at(later, place), len(entries) // _SIZE) if to is None else (day_at(old, to), to)
         )

@@ -28,7 +28,9 @@ _MOST_LIVE: Final = 32
 _MOST_CONFIDENT: Final = 6
 """So many of those are asked for their opinions, beside the pool's, as each may come to lead."""
 _CROWD: Final = 96
-"""A row with more offers ranks only its *front*, which is cut back when it has gained as many."""
+"""A row with more deposits ranks only its *front*, which is sifted when it has gained as many."""
+_A_STEP: Final = 256
+"""Of sifting."""
 MOST_RANKED: Final = 120_000
 """Offers in all of a keeper's rankings. They take about 40 MB."""
 _RANKING: Final = 8
@@ -49,10 +51,17 @@ def shortlist(offers: list[Offer]) -> list[Offer]:
     offers = sorted(offers, key=_rank)
     if len(offers) <= MOST_POOLED:
         return offers
-    kept, live = _heard(offers), [offer for offer in offers if not offer.deposited]
-    if live:  # they may not answer
-        kept |= {*live[:_MOST_LIVE], *_heard([offer for offer in offers if offer.deposited])}
+    deposits = [offer for offer in offers if offer.deposited]
+    kept = _heard(deposits)  # since live experts may not answer
+    for some in _with_and_without_lost(offers) if len(deposits) < len(offers) else ():
+        kept.update(_heard(some), [offer for offer in some if not offer.deposited][:_MOST_LIVE])
     return [offer for offer in offers if offer in kept]
+
+
+def _with_and_without_lost(ranked: list[Offer]) -> list[list[Offer]]:
+    """Experts that are lost are still tried, and count for labels. But they take nobody's place."""
+    others = [offer for offer in ranked if not offer.is_lost]
+    return [ranked] if len(others) == len(ranked) else [ranked, others]
 
 
 def _front(deposits: list[Offer]) -> list[Offer]:
@@ -93,12 +102,14 @@ def glance_of(offer: Offer) -> Glance:
 
 
 class Front:
-    """The deposits of a crowded row that may come to be heard, so a change sorts only those."""
+    """The deposits of a crowded row that may come to be heard, so a question sorts only those."""
 
-    def __init__(self, deposits: list[Offer], gone: int) -> None:
-        self.helds = [offer.held for offer in deposits]
-        self.most, self.gone = len(deposits) + _CROWD, gone
-        hide(self.helds)
+    def __init__(self, deposits: list[Held]) -> None:
+        self.helds, self.unsifted, self.aged = list[Held](), list(deposits), list[Held]()
+        """Those that wait to be sifted may have left the row, and then have no answer for it."""
+        self.gone = 0
+        for helds in self.helds, self.unsifted, self.aged:
+            hide(helds)
 
 
 class Ranking:
@@ -117,11 +128,12 @@ class Ranking:
         if exit not in self._panels:
             if len(self._panels) > MOST_TURNS:  # an asker may name any road as its exit
                 self._panels.clear()
-            ranked = self.offers
-            heard = worth_hearing([o.outline for o in ranked], [o.day for o in ranked], exit)
-            live = [place for place, offer in enumerate(ranked) if not offer.deposited]
-            heard.update(live[:_MOST_CONFIDENT])
-            self._panels[exit] = [ranked[n] for n in live if n in heard]
+            heard = set[Offer]()
+            for some in _with_and_without_lost(self.offers):
+                places = worth_hearing([o.outline for o in some], [o.day for o in some], exit)
+                heard.update([some[place] for place in places])
+                heard.update([offer for offer in some if not offer.deposited][:_MOST_CONFIDENT])
+            self._panels[exit] = [o for o in self.offers if o in heard and not o.deposited]
         return self._panels[exit]
 
 
@@ -154,7 +166,15 @@ class Row:
         self.deposits.append(held)
         self.ranking = None
         if self._front is not None:
-            self._front.helds.append(held)
+            self._front.unsifted.append(held)
+        elif len(self.deposits) > _CROWD:
+            self._front = Front(self.deposits)
+
+    def age(self, held: Held) -> None:
+        """A midnight has changed its answer. That moves few, so the front serves meanwhile."""
+        self.ranking = None
+        if self._front is not None:
+            self._front.aged.append(held)
 
     def add_live(self, offer: Offer) -> None:
         self.live, self.ranking = self.live or {}, None
@@ -166,9 +186,12 @@ class Row:
             self.dating.remove(held)
         if self.live.pop(held, None) is None:
             self.deposits.remove(held)
-            if (front := self._front) is not None and held in front.helds:
+            if len(self.deposits) <= _CROWD:
+                self._front = None
+            elif (front := self._front) is not None and held in front.helds:
                 front.helds.remove(held)
                 front.gone += 1
+                self._front = front if self.can_spare(0) else Front(self.deposits)
 
     def withhold(self, confidence: int, more: int) -> None:
         self.withheld = self.withheld or {}
@@ -196,18 +219,44 @@ class Row:
             self.dating = Dating(self.glances())
         return self.dating.on_disk(day)
 
-    def front(self) -> list[Offer]:
+    def front(self, now: float | None = None) -> list[Held]:
+        """Those whose offers are ranked."""
+        if (front := self._front) is None:
+            return self.helds()
+        while self.is_behind:
+            self.sift(now)
+        return [*dict.fromkeys(front.helds + front.unsifted), *self.live]
+
+    @property
+    def to_rank(self) -> int:
         front = self._front
-        if self.count <= _CROWD:
-            self._front = None
-            return self.offers_of(self.helds())
-        if front is None or front.gone >= MOST_POOLED:
-            deposits = _front(self.offers_of(self.deposits))
-            self._front = Front(deposits, 0)
-        elif len(deposits := self.offers_of(front.helds)) > front.most:
-            deposits = _front(deposits)
-            self._front = Front(deposits, front.gone)
-        return [*deposits, *self.live.values()]
+        return (
+            self.count if front is None else len(front.helds) + len(front.unsifted) + len(self.live)
+        )
+
+    def can_spare(self, count: int) -> bool:
+        """Whether the front still has all who would be heard, if so many of it are left out."""
+        return self._front is None or self._front.gone + count < MOST_POOLED
+
+    @property
+    def is_behind(self) -> bool:
+        """Whether it must be sifted before it is ranked."""
+        return self._front is not None and len(self._front.unsifted) > _CROWD
+
+    @property
+    def wants_sifting(self) -> bool:
+        return self._front is not None and (self.is_behind or bool(self._front.aged))
+
+    def sift(self, now: float | None) -> int:
+        """One step. Returns how many offers it read."""
+        if (front := self._front) is None:
+            return 0
+        waiting = front.unsifted or front.aged
+        helds = list(dict.fromkeys(front.helds + waiting[-_A_STEP:]))
+        del waiting[-_A_STEP:]
+        front.helds[:] = [offer.held for offer in _front(self.offers_of(helds, now))]
+        self.ranking = None
+        return len(helds)
 
 
 class Rankings:

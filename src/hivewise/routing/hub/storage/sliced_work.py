@@ -17,6 +17,10 @@ class Slices:
         self._jobs: deque[Iterator[int]] = deque()
         self._is_busy = False
 
+    @property
+    def is_busy(self) -> bool:
+        return self._is_busy
+
     def start(self, job: Iterator[int]) -> None:
         """It yields the work of each step. A small one is mostly done before this returns."""
         self._jobs.append(job)
