@@ -1,17 +1,27 @@
 """A change that a phone told a volunteer reaches the boxes, though that phone never does."""
 
 from collections import Counter
+from zlib import crc32
 
 import pytest
+from msgspec.structs import replace
 
-from hivewise.routing.greetings import Hello
-from hivewise.routing.messages import Deposit, Hearsay, Record
+from hivewise.lab.sim.story import GivenModel
+from hivewise.routing.greetings import Hello, encode
+from hivewise.routing.hub.entry.hearsay import _struck
+from hivewise.routing.messages import Deposit, Hearsay, Offered, Record
 from hivewise.routing.params import GRACE_S, TRUST_S
 from tests.deposits.town import ROAD, SPARE, Town
 from tests.sim.town import any_seed, entry_of, listen, tell
 
 pytestmark = any_seed
 BESIDE = Town.context(7, hour=17)
+
+
+@pytest.fixture(autouse=True)
+def versions(monkeypatch):
+    """As in the real model, an answer's version changes only with its figures."""
+    monkeypatch.setattr(GivenModel, "version_of", lambda m, one: crc32(encode(m.estimates[one])))
 
 
 def without_boxes(seed, fault):
@@ -59,6 +69,43 @@ def test_boxes_that_return_drop_just_what_a_sleeper_changed(seed, fault, confide
     town.until_receipt("ann")
     assert town.says(context=BESIDE)[0] == "ann"
     assert not any(isinstance(one, Hearsay) for _, _, one in said)
+
+
+@pytest.mark.parametrize("tells_versions", [True, False], ids=["now", "as 0.9.0 did"])
+def test_an_erased_time_goes_though_new_trips_give_the_same_confidence(seed, tells_versions):
+    town, back = without_boxes(seed, "cut off")
+
+    def without_versions(by, to, message):
+        for record, _ in message.records if isinstance(message, Hearsay) else ():
+            record.offers[:] = [replace(one, version=None) for one in record.offers]
+
+    town.on_sent = None if tells_versions else without_versions
+    town.models["ann"].seconds = 120.0
+    town.publish("ann", {ROAD: 0.8})
+    town.run(1)
+    town.kill("ann")
+    back()
+    town.run(GRACE_S)
+    assert {town.ask(box, ROAD).node for box in town.all_boxes} == {"bob"}
+    assert town.ask("f0", BESIDE).node == ("ann" if tells_versions else None)
+
+
+def test_a_keeper_that_missed_the_later_of_two_hearsays_catches_up(seed):
+    town = Town(3, seed=seed)
+    town.publish("ann", {BESIDE: 0.7, Town.context(7, hour=18): 0.6})
+    town.until_receipt("ann")
+    town.kill("ann")
+    zone, alias = town.network.city.zone_of[7], town.ask("f0", ROAD).outcome.answer.node
+    old = town.devices["f0"].router.role.tables.kept(zone).held(alias).record
+    offers = [Offered(one.segment, one.slot, 700, version=one.version) for one in old.items]
+    for box, later, left in ("f0", 5, offers[1:]), ("f1", 9, []), ("f2", 9, []):
+        role = town.devices[box].router.role
+        told = Record(zone, alias, old.seal, old.number + later, offers=left)
+        role.tables.filing.take(
+            role.tables.kept(zone), _struck(old, told), 1000.0, role.tables.checked_by
+        )
+    town.run(TRUST_S)
+    assert town.ask("f0", BESIDE).node is None
 
 
 def test_hearsay_ends_once_it_is_heeded_and_spares_a_later_deposit(seed):

@@ -189,13 +189,16 @@ def reconciled(one: Opinion, other: Opinion) -> bool:
     return shared or _explains(other, one) or _may_be_luck(other, one)
 
 
-def _quorum(opinions: list[Opinion]) -> int:
-    return max((len(opinions) + 1) // 2, 2)
+def quorum_of(experts: int) -> int:
+    """How many of them it takes to outvote one."""
+    return max((experts + 1) // 2, 2)
 
 
 def _outvoted(one: Opinion, opinions: list[Opinion]) -> bool:
     """Whether enough others contradict it from the same side."""
-    return abs(sum([side(one, other, TWO_AGAINST) for other in opinions])) >= _quorum(opinions)
+    return abs(sum([side(one, other, TWO_AGAINST) for other in opinions])) >= quorum_of(
+        len(opinions)
+    )
 
 
 def _agreed_against(one: Opinion, opinions: list[Opinion]) -> list[Opinion]:
@@ -214,7 +217,7 @@ def _agreed_against(one: Opinion, opinions: list[Opinion]) -> list[Opinion]:
     if 2 * len(rivals) == len(opinions):  # a tie goes to the surer of the others
         say = [(1 if o in rivals else -1) / o.own_doubt for o in opinions if o is not one]
         rivals = rivals if fsum(say) >= 0 else []
-    return rivals if len(rivals) >= _quorum(opinions) else []
+    return rivals if len(rivals) >= quorum_of(len(opinions)) else []
 
 
 def _is_apart(one: Opinion, opinions: list[Opinion]) -> bool:

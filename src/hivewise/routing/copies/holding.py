@@ -5,9 +5,9 @@ from math import inf
 from typing import Final, TypeAlias
 
 from hivewise.model.context import context_of
-from hivewise.routing.asker.questions import label
 from hivewise.routing.copies.messages import Copy, Ready, WantCopy
 from hivewise.routing.interface import Answer, Host
+from hivewise.routing.labels import label
 from hivewise.routing.messages import Question, Reply
 from hivewise.routing.now import Told, newest
 from hivewise.routing.params import GRACE_S, LEASE_S, PRESENT_S

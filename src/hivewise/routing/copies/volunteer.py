@@ -5,10 +5,10 @@ from typing import Final
 
 from hivewise.links.agenda import Timer, cancel
 from hivewise.model.context import context_of
-from hivewise.routing.asker.questions import label
 from hivewise.routing.copies.holding import WANT_S, Holding
 from hivewise.routing.copies.messages import Appoint, Copy, Refer, Unheld
 from hivewise.routing.interface import Step
+from hivewise.routing.labels import label
 from hivewise.routing.messages import Question, Reply
 from hivewise.routing.params import TRUST_S
 from hivewise.routing.parts import Parts

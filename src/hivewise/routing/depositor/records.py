@@ -407,7 +407,7 @@ class Depositing:
         elif own.contexts:
             for context in sorted(own.contexts.keys() - own.offers.keys()):
                 if context in host.model.estimates:
-                    own.offers[context] = _offered(host.model, context)
+                    own.offers[context] = _offered(host.model, context, self.longest_s > 0)
             offers = list(own.offers.values())
             record = replace(record, offers=offers, homes=homes, digest=own.digest)
         leased = record, in_ms(lasts_s) + after_ms
@@ -688,7 +688,8 @@ def _mark(model: Published, context: Context) -> int:
     return int.from_bytes(blake2s(said, digest_size=6).digest()) + 1
 
 
-def _offered(model: Published, context: Context) -> Offered:
+def _offered(model: Published, context: Context, deposits: bool) -> Offered:
     said, (segment, slot), day = model.estimates[context], split(context), model.day_of(context)
     confidence, exits = round(said.confidence * 1000), tuple([turn.exit for turn in said.turns])
-    return Offered(segment, slot, confidence, said.count, idle_of(said), day, exits)
+    version = model.version_of(context) if deposits else None
+    return Offered(segment, slot, confidence, said.count, idle_of(said), day, exits, version)

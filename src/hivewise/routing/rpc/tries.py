@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from hivewise.links.agenda import Agenda, Timer, cancel
 from hivewise.routing.greetings import in_ms
+from hivewise.routing.labels import add_doubts, is_vouched, label
 from hivewise.routing.messages import Attempt, Question, Reply
 from hivewise.routing.records import confidence_of
 from hivewise.routing.rpc.claims import TAKEN, is_granted
@@ -85,7 +86,7 @@ class Tries:
         self.race: Race | None = None
         self._done: Callable[[Reply], None] | None = done
         self._out, self._later_hops, self._wants_all, self._has_all = 1, SECOND_HOPS, False, True
-        self._best: Reply | None = None
+        self._replies: list[Reply] = []
         self._timer: Timer | None = None
 
     def await_first(self, patience_s: float, again: Callable[[], None]) -> None:
@@ -118,8 +119,7 @@ class Tries:
             self._budget.was_busy()
         elif reply.reason == "hop_limit" and self.again is not None:
             self._budget.close(_FAR_S)
-        if self._best is None or _worth(reply) > _worth(self._best):
-            self._best = reply
+        self._replies.append(reply)
         finished = reply.reason not in _UNFINISHED
         if not finished:
             self.try_again()
@@ -132,15 +132,19 @@ class Tries:
                 self.race.stop()
             doubtful = self.is_doubtful is not None and self.is_doubtful()
             doubtful |= self.needs_all and not self._has_all
-            if doubtful and self._best.reason in ("", "unknown"):
-                self._best.reason = "catching_up"
-            done(self._best)
+            best = max(self._replies, key=_worth)
+            for other in self._replies:
+                if other is not best:
+                    add_doubts(best, other)
+            if doubtful:
+                label(best)
+            done(best)
 
 
 def _worth(reply: Reply) -> tuple[float, bool, bool, bool]:
     finished = reply.reason not in _UNFINISHED
     confidence = confidence_of(reply.answer) * (1.0 if finished else 0.95)
-    return confidence, finished, reply.reason != TAKEN, reply.reason in ("", "unknown")
+    return confidence, finished, reply.reason != TAKEN, is_vouched(reply)
 
 
 class Race:

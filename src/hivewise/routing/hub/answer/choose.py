@@ -8,13 +8,15 @@ consensus, until the expert's record says that something has changed.
 from collections.abc import Callable
 from functools import cache, partial
 from itertools import takewhile
-from math import inf
+from math import inf, log
 from typing import Final
 
 from msgspec.structs import replace
 
 from hivewise.links.agenda import cancel
+from hivewise.model.choosing import MOST_POOLED
 from hivewise.model.coarse import any_hour_of, class_of
+from hivewise.model.consensus import TWO_AGAINST, quorum_of
 from hivewise.model.context import (
     SLOT_BITS,
     SLOT_MASK,
@@ -27,7 +29,7 @@ from hivewise.model.dates import goes_by_weekday, judge_on, on_day
 from hivewise.model.news import Verdict
 from hivewise.model.shrinking import pooled_paces
 from hivewise.model.weekdays import bit_of
-from hivewise.routing.asker.questions import Expert, is_plain
+from hivewise.routing.asker.questions import Expert
 from hivewise.routing.greetings import in_ms
 from hivewise.routing.hub.answer.live_experts import Live
 from hivewise.routing.hub.answer.query import Query
@@ -35,6 +37,7 @@ from hivewise.routing.hub.replica.zones import Tables
 from hivewise.routing.hub.storage.cached_reply import Basis, LiveExpert
 from hivewise.routing.hub.storage.table import Offer, Table
 from hivewise.routing.interface import Answer, Host
+from hivewise.routing.labels import is_plain
 from hivewise.routing.messages import Reply, Witnesses
 from hivewise.routing.params import GRACE_S, LEASE_S, OPINION_S
 from hivewise.routing.records import confidence_of, is_near, is_of_its_day
@@ -80,8 +83,19 @@ def _go_by_weekday(voices: list[Voice]) -> bool:
     return any(goes_by_weekday(voice.answer.estimate) for voice in voices)
 
 
-def _label(reply: Reply, have: int, shortfall: str, vouches: bool) -> None:
-    """`have` is the best confidence that the keeper could reply with."""
+def _could_be_outvoted(voices: list[Voice], verdict: Verdict, silent: int) -> bool:
+    """Whether so many more opinions, with those that are against it already, could overturn it."""
+    if not silent:
+        return False
+    leader_s, heard = voices[0].answer.estimate.seconds, [voices[n] for n in verdict.behind]
+    against = [o for o in heard if abs(log(o.answer.estimate.seconds / leader_s)) > TWO_AGAINST[1]]
+    return len(against) + silent >= quorum_of(min(len(heard) + silent, MOST_POOLED))
+
+
+def _label(reply: Reply, have: int, shortfall: str, vouches: bool, is_open: bool) -> None:
+    """`have` is the best confidence that the keeper could reply with. The vote `is_open` if the
+    opinions that it lacks could outvote the answer.
+    """
     if reply.reason:
         return
     if not is_near(have, reply.best):
@@ -90,6 +104,8 @@ def _label(reply: Reply, have: int, shortfall: str, vouches: bool) -> None:
         reply.reason = "catching_up"
     elif reply.answer is None:
         reply.reason = "unknown"
+    elif is_open:
+        reply.reason = "expert_lost"
 
 
 class Consulting:
@@ -195,10 +211,14 @@ class Consulting:
             if self._waits(query, min(again_at, self._ask_opinions(query, table, unheard))):
                 return None
         reply = Reply(0, keeper=query.name, best=best, edition=self._host.city.edition)
+        is_open = False
         if voices:
             bit = self._weekday(query, voices)
             verdict = self._judge(table, context, exit, bit, voices)
-            tied = bool(unheard) and verdict.disputed
+            is_open = _could_be_outvoted(
+                voices, verdict, self._silent(table, context, exit, unheard)
+            )
+            tied = is_open or (bool(unheard) and verdict.disputed)
             if tied and self._waits(query, self._ask_opinions(query, table, unheard, _DECIDING_S)):
                 return None
             ahead = takewhile(lambda one: not one.fresh, [voices[n] for n in verdict.winners])
@@ -218,21 +238,34 @@ class Consulting:
                     query.basis.pooled = behind
         shortfall = query.shortfall if self._agenda.now < query.deadline else "timeout"
         doubt = self._doubt_of(query, table)
-        _label(reply, have, shortfall, not doubt)
+        _label(reply, have, shortfall, not doubt, is_open)
         if query.basis is not None:
             query.basis.vouched = not doubt
         if query.steps is not None:
-            cause = self._cause(query, reply.reason, doubt, unheard)
+            cause = self._cause(
+                query, reply.reason, doubt, unheard, is_open and is_near(have, best)
+            )
             query.note("", have / 1000, f"replies: {reply.reason or 'vouched for'}", cause)
         # A busy expert may stay so, and then a retry is better than a poor answer.
         return Reply(0, reason="busy", best=best) if reply.reason == "busy" else reply
 
-    def _cause(self, query: Query, reason: str, doubt: str, unheard: list[Offer]) -> str:
+    def _cause(
+        self, query: Query, reason: str, doubt: str, unheard: list[Offer], is_open: bool
+    ) -> str:
         if reason == "catching_up":
             witnesses = [*query.relays, *[one[0] for one in query.question.witnesses]]
             return self._tables.describe(doubt, [query.zone], witnesses)[1]
         whose = unheard[0].node if unheard else "a device"
-        return "" if is_plain(reason) else f"it could not get the better answer that {whose} offers"
+        what = "opinion" if is_open else "better answer"
+        return "" if is_plain(reason) else f"it could not get the {what} that {whose} offers"
+
+    def _silent(
+        self, table: Table, context: Context, exit: int | None, unheard: list[Offer]
+    ) -> int:
+        """How many of the opinions that it needs are missing, from experts that may be running."""
+        panel = table.panel(context, exit) if unheard else unheard
+        missing = [offer for offer in panel if offer in unheard and not self._stands(table, offer)]
+        return sum([not self._live.seems_lost(offer) for offer in missing])
 
     def _note_basis(self, query: Query, table: Table, unheard: list[Offer], have: int) -> None:
         """A reply has no basis if the next question might have to ask some live expert."""
@@ -262,18 +295,22 @@ class Consulting:
 
         It has no answer if that would depend on the day of the week.
         """
-        voices, _, best = self._gather(table, context, None)
+        voices, unheard, best = self._gather(table, context, None)
         name, behind = self._expert.name_in(table.zone), list[Answer]()
         reply = Reply(0, keeper=name, best=best, edition=self._host.city.edition)
+        is_open = False
         if voices:
             verdict = self._judge(table, context, exit, 0, voices)
+            is_open = _could_be_outvoted(
+                voices, verdict, self._silent(table, context, exit, unheard)
+            )
             for weekday in range(7) if _go_by_weekday(voices) else ():
                 if not verdict.says_as(self._judge(table, context, exit, 1 << weekday, voices)):
                     return reply, behind
             self._give(verdict, voices, reply, None)
             behind = [voices[place].answer for place in verdict.behind]
         vouches = table.standing.vouches(self._hearing, self._agenda.now)
-        _label(reply, voices[0].confidence if voices else 0, "expert_lost", vouches)
+        _label(reply, voices[0].confidence if voices else 0, "expert_lost", vouches, is_open)
         table.add_notice(reply, context, self._agenda.now)
         return reply, behind
 

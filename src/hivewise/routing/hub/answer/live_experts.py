@@ -231,6 +231,11 @@ class Live:
     def missed_lately(self, node: str) -> bool:
         return self._agenda.now < self._missed_at.get(node, -inf) + _DOUBTED_S
 
+    def seems_lost(self, offer: Offer) -> bool:
+        """Whether it missed its last ask, or has lately missed one and is silent again."""
+        is_awaited = offer in self.fetching or offer.held in self.fetching_all
+        return offer.is_lost or (is_awaited and self.missed_lately(offer.node))
+
     def _has_another_way(self, held: Held, fetching: Fetching) -> bool:
         """Whether it was only this hub's own link to a phone that failed."""
         link = fetching.link

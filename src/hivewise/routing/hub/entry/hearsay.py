@@ -2,8 +2,9 @@
 
 depositor/hearsay.py has the volunteer's part.
 
-It has no figures, so it cannot replace a deposit. A keeper strikes out just the answers that differ
-from it. The entry keeps nothing, and the volunteer repeats it until a whole table has heeded it.
+It has no figures, so it cannot replace a deposit. A keeper strikes out each answer whose version
+it does not show. The entry keeps nothing, and the volunteer repeats it until a whole table has
+heeded it.
 """
 
 from functools import partial
@@ -11,14 +12,14 @@ from typing import Final
 
 from msgspec.structs import replace
 
-from hivewise.model.confidence import idle_of
 from hivewise.routing.hub.placement.keepers import Keepers
 from hivewise.routing.hub.placement.next_hop import Ways
 from hivewise.routing.hub.replica.zones import Tables
 from hivewise.routing.hub.storage.revoked import resealed
 from hivewise.routing.hub.storage.table import Table
+from hivewise.routing.hub.storage.trimming import trimmed
 from hivewise.routing.interface import Host
-from hivewise.routing.messages import Hearsay, Item, Leased, Offered, Record
+from hivewise.routing.messages import Hearsay, Leased, Record
 from hivewise.routing.rpc.neighbour import Neighbour
 from hivewise.routing.rpc.neighbours import Links
 
@@ -32,20 +33,12 @@ def as_hearsay(record: Record, mark: int) -> Record:
 
 
 def _struck(old: Record, told: Record) -> Record:
-    """What is left takes the next number, so that it wins at every keeper. The phone is already
-    beyond that. Its other offers count for labels.
+    """What is left takes the number of what it was checked against. So it wins at every keeper,
+    and two that heard of different changes can tell whose is the later.
     """
-    offers = {(one.segment, one.slot): one for one in told.offers}
-    items = [one for one in old.items if _is_same(one, offers.get((one.segment, one.slot)))]
-    kept = {(one.segment, one.slot) for one in items}
-    bare = [Offered(*key, one.confidence) for key, one in offers.items() if key not in kept]
-    coming = [(ms, [i for i in its if (i.segment, i.slot) in kept]) for ms, its in old.coming]
-    return replace(old, number=old.number + 1, items=items, offers=bare, coming=coming * bool(kept))
-
-
-def _is_same(item: Item, offer: Offered | None) -> bool:
-    said = round(1000 * item.estimate.confidence), item.estimate.count, idle_of(item.estimate)
-    return offer is not None and said == (offer.confidence, offer.count, offer.idle)
+    versions = {(one.segment, one.slot, one.version) for one in told.offers}
+    left = trimmed(old, lambda one: (one.segment, one.slot, one.version) in versions, told.offers)
+    return replace(left, number=told.number)
 
 
 class Heeding:

@@ -13,7 +13,6 @@ from msgspec.structs import replace
 
 from hivewise.model.context import SLOT_BITS, SLOTS
 from hivewise.routing.asker.legs import id_of
-from hivewise.routing.asker.questions import label
 from hivewise.routing.greetings import in_ms
 from hivewise.routing.hub.answer.cache import Cache
 from hivewise.routing.hub.answer.choose import Consulting
@@ -27,6 +26,7 @@ from hivewise.routing.hub.placement.next_hop import Ways
 from hivewise.routing.hub.replica.zones import Tables
 from hivewise.routing.hub.storage.sliced_work import Slices
 from hivewise.routing.hub.storage.table import Table
+from hivewise.routing.labels import label
 from hivewise.routing.messages import Claim, PlacedLeg, Question, Reply, Route, read
 from hivewise.routing.params import ALL_LINKED, FULL_MESH, GRACE_S, TRUST_S
 from hivewise.routing.parts import Parts

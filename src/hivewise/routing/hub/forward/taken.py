@@ -4,9 +4,9 @@ from collections.abc import Callable
 from typing import Final
 
 from hivewise.routing.asker.legs import question_of
-from hivewise.routing.asker.questions import label
 from hivewise.routing.greetings import encode
 from hivewise.routing.interface import Answer
+from hivewise.routing.labels import label
 from hivewise.routing.messages import (
     ROUTE_BYTES,
     PlacedLeg,
