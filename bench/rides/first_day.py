@@ -101,7 +101,8 @@ def report(name: str, found: list[tuple[Trip, float]]) -> None:
         f"{name}: {len(found)} routes, mean error"
         f" {fmean(abs(trip.seconds / s - 1) for trip, s in found):.1%},"
         f" said over true {median(trip.seconds / s for trip, s in found):.2f},"
-        f" in the 80% interval {fmean(t.low_s <= s <= t.high_s for t, s in found):.1%}; legs:",
+        f" in the 80% interval {fmean(t.low_s <= s <= t.high_s for t, s in found):.1%},"
+        f" over it {fmean(s > trip.high_s for trip, s in found):.1%}; legs:",
         ", ".join(f"{kind} {count / kinds.total():.0%}" for kind, count in kinds.most_common()),
         flush=True,
     )

@@ -69,7 +69,7 @@ FIELDS = {
     "edition nearby steps gap_ms digest items now expert home paces notice repeated_from",
     "Paces": "road road_trips kind kind_trips hour nearby_hour",
     "Consensus": "seconds low_s high_s experts stops crowded trips jam other_turn turns_s "
-    "pace_spread divided",
+    "pace_spread divided lull",
     "Step": "node chose expected why ms cause",
     "Now": "seconds vehicles age_ms node exit",
     "Ask": "id left_ms segment slot query digest claim",

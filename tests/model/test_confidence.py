@@ -40,7 +40,7 @@ def commuted(seconds, last=DAY):
 def test_the_formula_changes_only_with_its_revision():
     """Nodes compare each other's scores, and a store rebuilds its model when the revision rises."""
     assert (REVISION, estimate_of([52, 57, 60, 66, 81])) == (
-        12,
+        13,
         Estimate(54.3, 38.3, 77.1, 0.24, 3, 0.0518, -0.416),
     )
 

@@ -7,9 +7,16 @@ from statistics import fmean
 import pytest
 
 from bench.model.dates import is_wrong, lived
+from hivewise.api.outcomes import reply_to
+from hivewise.api.trips import ask_trip
+from hivewise.model.citymap import Segment
+from hivewise.model.context import split
+from hivewise.model.dates import judge_on
 from hivewise.model.publishing import Model
 from hivewise.model.sifting import counted
+from hivewise.routing.interface import Answer, Outcome
 from tests.model.test_confidence import DAY, TODAY
+from tests.model.test_routes import at
 
 
 def share_off(spell_s):
@@ -93,3 +100,31 @@ def test_the_end_of_long_roadworks_gets_no_label():
     days = commute(lambda n: 240 if 40 <= n < 60 else 120, range(66, 76))
     for verdict, _ in [case for day in days for case in day]:
         assert verdict.consensus.seconds == pytest.approx(120, rel=0.1) and not verdict.disputed
+
+
+@pytest.mark.parametrize(("riders", "red_share"), [(1, 0), (3, 0.3)])
+async def test_a_routes_high_end_takes_in_the_time_before_a_lull(riders, red_share):
+    random, route = Random(1), [Segment(n, n, n + 1, 0, 0, 1000, 60) for n in range(10)]
+
+    def seconds(ago):
+        wait_s = (random.random() < red_share) * random.uniform(50, 90)
+        return ((75 if ago < 40 else 130) + wait_s) * random.lognormvariate(0, 0.04)
+
+    driven = [(road, ago) for road in range(10) for ago in range(100) if ago % 7 < 5]
+    models = [
+        Model.from_history([(road, DAY - ago, seconds(ago)) for road, ago in driven], TODAY)
+        for _ in range(riders)
+    ]
+
+    def reply(road):
+        said = [model.estimates[road] for model in models]
+        pooled = judge_on(0, said, [0] * riders, None, None).consensus
+        return reply_to(0, Outcome([], Answer("best", 1, said[0]), consensus=pooled))
+
+    async def ask_all(contexts):
+        return {context: reply(split(context)[0]) for context in contexts}
+
+    trip = await ask_trip(route, at(8, 20), "clear", ask_all, marks_stops=True)
+    now_s, earlier_s = [10 * (moving_s + 70 * red_share) for moving_s in (75, 130)]
+    assert trip.seconds == pytest.approx(now_s, rel=0.12)
+    assert 0.97 * earlier_s < trip.high_s < 1.3 * earlier_s

@@ -8,9 +8,14 @@ from statistics import fmean
 import pytest
 
 from bench.model.dates import MONDAY, WORKING_DAYS, asked, lived
+from hivewise.model.estimate import EVERY_DAY
 from hivewise.model.publishing import Model
 from hivewise.model.unsettled import unsettled_days
 from tests.known.issues import should, unless_spared
+
+
+def marked_days(trips):
+    return unsettled_days([(trips, [(EVERY_DAY, trips)])])
 
 
 def share_wrong(truth_s, days, riders):
@@ -64,7 +69,7 @@ def test_so_is_a_market_day_once_the_market_has_missed_three_dates():
 @pytest.mark.parametrize("odd_s", [30, 300])
 def test_one_odd_trip_shows_nowhere(odd_s):
     for odd in WORKING_DAYS[:25]:
-        assert not unsettled_days([(d, log(odd_s if d == odd else 90)) for d in WORKING_DAYS[:25]])
+        assert not marked_days([(d, log(odd_s if d == odd else 90)) for d in WORKING_DAYS[:25]])
 
 
 @pytest.mark.parametrize("red_share", [0, 0.1, 0.3, 0.5])
@@ -73,5 +78,5 @@ def test_a_road_with_lights_is_seldom_taken_for_one_that_has_changed(red_share):
     for _ in range(500):
         times_s = [30 + 60 * (random.random() < red_share) for _ in range(30)]
         trips = [(WORKING_DAYS[n], log(s) + random.gauss(0, 0.1)) for n, s in enumerate(times_s)]
-        marked += unsettled_days(trips) >> (MONDAY - 1) % 7 & 1
+        marked += marked_days(trips) >> (MONDAY - 1) % 7 & 1
     assert marked <= 0.06 * 500 if red_share else marked <= 1

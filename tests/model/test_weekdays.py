@@ -152,3 +152,35 @@ def test_a_peers_absurd_figures_for_a_day_or_a_lull_give_a_finite_time(odd):
     forged = replace(usual, weekdays=days, lull=Lull(odd, False))
     pooled = judge_on(bit_of(MONDAY), [forged, usual], [0, 0], None, None).consensus
     assert 0 < pooled.low_s <= pooled.seconds <= pooled.high_s <= 700
+
+
+def by_the_day(trips):
+    model = Model(TODAY)
+    for trip in sorted(trips):
+        model.apply(model.learn([trip], 1))
+    return model
+
+
+def test_a_newcomer_who_shows_the_market_as_stops_does_not_hide_it():
+    newcomer = rider({TUE: 60, WED: 150, FRI: 60}, 3, 1)
+    assert said(WED, rider(MARKET), newcomer) == (150, False)
+    assert said(TUE, rider(MARKET), newcomer) == (60, False)
+
+
+@pytest.mark.parametrize("ended", [7, 14])
+def test_a_market_day_that_a_change_has_left_with_too_few_trips_is_labelled(ended):
+    trips = [
+        (0, day, seconds * (1.8 if ended < MONDAY - day <= ended + 21 else 1))
+        for _, day, seconds in driven(MARKET, 15, spread=0.04)
+    ]
+    assert said(WED, by_the_day(trips))[1]
+
+
+def test_where_days_differ_one_that_nobody_knows_is_labelled():
+    few = rider({MON: 70, WED: 180}, 10)
+    assert [said(day, few)[1] for day in range(SAT)] == [False, True, False, True, True]
+    assert said(TUE, few, rider({MON: 70, TUE: 70, WED: 180}, 20, 1)) == (70, False)
+
+
+def test_a_rider_of_three_saturdays_is_no_witness_of_sunday():
+    assert said(SUN, rider({SAT: 150}), rider({SAT: 150}, 3, 1))[1]

@@ -189,7 +189,7 @@ def _shown(leg: _Walked, heard: Heard) -> tuple[float, float, float, float]:
 def trip_of(departure: Departure) -> Trip:
     """Of one that needs no more contexts."""
     every, legs = [leg.times for leg in departure.legs], []
-    whole_s = vouched_s = free_s = 0.0
+    whole_s = vouched_s = free_s = lull_s = 0.0
     for leg in departure.legs:
         times, id, enters = leg.times, leg.road.id, leg.span.clock(leg.second)
         seconds, low, high = widened(times.whole, [times.allowance], leg.free_s)
@@ -198,11 +198,16 @@ def trip_of(departure: Departure) -> Trip:
         whole_s += times.with_delay_s
         vouched_s += times.with_delay_s * times.vouched
         free_s += leg.free_s
+        # A slow `now` may be the end of that very lull.
+        lull_s += times.whole[0] * max(times.lull / max(leg.now_factor, 1.0) - 1, 0.0)
+    seconds, low, high = widened(total(every), [times.allowance for times in every], free_s)
     doubts = [every[place] for place in departure.in_doubt(whole_s)]
     vouched_s = max(vouched_s - sum([times.with_delay_s * times.vouched for times in doubts]), 0.0)
     sources = [times.source for times in every]
     return Trip(
-        *widened(total(every), [times.allowance for times in every], free_s),
+        seconds,
+        low,
+        max(high, round(seconds + lull_s, 2)) if every[1:] else high,
         from_nearby=sources.count("nearby"),
         from_free_flow=sources.count("free_flow"),
         degraded=bool(doubts) or any(times.degraded for times in every),

@@ -11,7 +11,7 @@ from hivewise.api.replies import Coarse, Reply, RestsOn
 from hivewise.model.citymap import Segment
 from hivewise.model.confidence import NORMAL_90
 from hivewise.model.context import mode_of, slot_of
-from hivewise.model.estimate import Stops
+from hivewise.model.estimate import MOST_LULL, Stops
 from hivewise.model.paces import OWN_KMH, pace_of, paces_of, unhindered_s
 from hivewise.model.posterior import STEP
 from hivewise.model.shrinking import shrunk
@@ -60,6 +60,8 @@ class Times:
         """The part of its deviation that is the rider's own pace, and so the same on each leg."""
         self.same_days = 0.0
         """The share of it that has no stops, and is slow on the days when other roads are."""
+        self.lull = 1.0
+        """Its time before a lull, which may end on all of a route's roads at once, over this."""
         self.lost = False
         """Whether it is filled in, though somebody may have an answer."""
         self.allowance = NO_ALLOWANCE
@@ -73,6 +75,7 @@ class Times:
             and self.vouched == other.vouched
             and self.degraded == other.degraded
             and self.same_days == other.same_days
+            and self.lull == other.lull
             and self.allowance.figures() == other.allowance.figures()
         )
 
@@ -81,7 +84,7 @@ class Times:
         whole, moving = (factor * a, factor * b, factor * c), (factor * x, factor * y, factor * z)
         times = Times(self.source, whole, moving, tuple(waits), factor * self.delay_s)
         times.vouched, times.degraded, times.allowance = self.vouched, self.degraded, allowance
-        times.pace_spread, times.same_days = self.pace_spread, self.same_days
+        times.pace_spread, times.same_days, times.lull = self.pace_spread, self.same_days, self.lull
         return times
 
     @property
@@ -112,7 +115,7 @@ def times_of(road: Segment, slot: int, reply: Reply, known: KnownLegs, marks_sto
         if not (reply.degraded or is_barred or (pooled and pooled.other_turn)):
             times.vouched, times.degraded = 1.0, False
         if pooled:
-            times.pace_spread = max(0.0, pooled.pace_spread)
+            times.pace_spread, times.lull = max(0.0, pooled.pace_spread), _lull_of(pooled)
             times.same_days = float(pooled.jam and not times.waits)
             times.allowance = allowance_for(road, pooled, times.moving[0], free_s, marks_stops)
         return times
@@ -144,7 +147,7 @@ def _filled_in(
             times = _filled("nearby", seconds, deviation, stops)
             if stops and near.consensus:
                 times.allowance = allowance_for(road, near.consensus, seconds, free_s, marks_stops)
-            times.rests_on = "other_hour"
+            times.rests_on, times.lull = "other_hour", _lull_of(near.consensus)
             return times
     if mode_of(slot) not in OWN_KMH:
         red_s = hidden_light_s(road) if not marks_stops and mode_of(slot) == "car" else 0.0
@@ -152,6 +155,11 @@ def _filled_in(
         doubt = 1.0 if coarse is _NOTHING else _COARSE_DOUBT
         guess.allowance = Allowance(walked_s=red_s, guessed_s=doubt * guess.moving[0])
     return guess
+
+
+def _lull_of(pooled: replies.Consensus | None) -> float:
+    """A peer may send any number."""
+    return min(pooled.lull, MOST_LULL) if pooled is not None and pooled.lull > 1 else 1.0
 
 
 def guess_of(road: Segment, slot: int, coarse: Coarse, known: KnownLegs) -> Times:
@@ -199,6 +207,7 @@ def between(own: Times, other: Times, weight: float) -> Times:
     times.degraded = own.degraded or other.degraded
     times.pace_spread = towards(own.pace_spread, other.pace_spread, weight)
     times.same_days = towards(own.same_days, other.same_days, weight)
+    times.lull = towards(own.lull, other.lull, weight)
     times.allowance = blended(own.allowance, other.allowance, weight)
     if own.source == "answer":
         times.vouched = towards(own.vouched, other.vouched, weight)

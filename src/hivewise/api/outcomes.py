@@ -115,11 +115,12 @@ def _nearby(slot: int, answer: Answer, disputed: bool, pooled: model.Consensus |
 
 def _pooled(pooled: model.Consensus) -> Any:
     fields: tuple[Any, ...] = _fields(pooled)
-    seconds, low_s, high_s, experts, stops, _, trips, jam, other, turns_s, pace, divided = fields
+    seconds, low_s, high_s, experts, stops, _, trips, jam, other, turns_s = fields[:10]
+    pace, divided, lull = fields[10:]
     by_turn = turns_s is not None and turns_s[1] > _BY_TURN * turns_s[0]
     stops = None if stops is None else _stops(stops)
     return _consensus(
-        seconds, low_s, high_s, experts, stops, trips, jam, other, pace, divided, by_turn
+        seconds, low_s, high_s, experts, stops, trips, jam, other, pace, divided, by_turn, lull
     )
 
 

@@ -34,6 +34,7 @@ class Consensus(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     `pace_spread` is the deviation of log time between riders, where they plainly differ.
     With `divided`, several experts have quite another time, or most have none of its stops.
     With `by_turn`, the road's time depends much on the way by which it is left.
+    If the road has lately become quicker, `lull` is its earlier time over this one.
     """
 
     seconds: float
@@ -47,6 +48,7 @@ class Consensus(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     pace_spread: float = 0.0
     divided: bool = False
     by_turn: bool = False
+    lull: float = 1.0
 
 
 class Coarse(msgspec.Struct, frozen=True, gc=False):

@@ -27,15 +27,18 @@ from hivewise.model.posterior import HALF_LIFE_DAYS, NO_EVIDENCE, STEP, Evidence
 from hivewise.model.recency import WEEK_DAYS, coarse, exact
 from hivewise.model.rounding import rounded
 from hivewise.model.sifting import counted, counted_apart, lull_of
-from hivewise.model.unsettled import unsettled_days
+from hivewise.model.unsettled import Served, unsettled_days
 from hivewise.model.walks import may_be_misjudged, may_hold_walks, without_walks
-from hivewise.model.weekdays import made_on, only_day, unlike_days
+from hivewise.model.weekdays import known_days, made_on, only_day, unlike_days
 
 _CARRIED_SPREAD: Final = 0.15
 """In log time. A split road's delay is seldom shared out as its length is."""
 _DAYS_ALONE: Final = 15
 _FRESH_DAYS: Final = HALF_LIFE_DAYS // 4
 """Three trips of this age still weigh 2.52 together, and a step needs 2.5."""
+_FEW_TRIPS: Final = 12
+_REMEMBERED: Final = 8
+"""So many earlier figures of few trips are kept. All figures of the last step are at hand too."""
 
 Newcomer: TypeAlias = tuple[float, float, int, int | None]
 """An `Arrival` whose marks do not yet hold its exit, and that exit."""
@@ -65,11 +68,14 @@ class Cell(msgspec.Struct, frozen=True, array_like=True, gc=False):
     The evidence and the turns are then of the first group alone. No trip is in two groups.
     """
     only_on: int = 0
-    """The mask of the one day of the week on which nearly all its trips were made, if any."""
+    """If it knows only some days of the week, their mask: the one on which nearly all its trips
+    were made, or where days differ, those that it has driven enough."""
     lull: Lull | None = None
     unsettled: int = 0
     taken: bytes = b""
     """The one of its waiting trips that counts for its road at any hour. See `threes.py`."""
+    earlier: tuple[bytes, ...] = ()
+    """If it has had turns or days apart: the trips behind some of its earlier figures."""
 
 
 EMPTY: Final = Cell()
@@ -227,7 +233,7 @@ def _learned(
     if len(trips) < STEP:
         return EMPTY, trips
     evidence, days, groups = evidence_of(trips), EVERY_DAY, list[tuple[int, list[Trip]]]()
-    if not carried and (masks := unlike_days(own, trips)):
+    if masks := [] if carried else unlike_days(own, trips):
         is_driven = drives(road, Cell(evidence, history), trips) == trips
         groups = _weekdays(cell, own, masks) if is_driven else []
     parts = [(made_on(mask, own), held) for mask, held in groups] or [(own, trips)]
@@ -235,26 +241,56 @@ def _learned(
         evidence, days = evidence_of(groups[0][1]), groups[0][0]
     turns = _turns(cell, history, carried, days)
     lulls = [lull_of(every, now) for every, now in parts + turns if len(every) > len(now) >= STEP]
-    unsettled = unsettled_days(parts[0][1])
-    unsettled |= sum([mask for mask, held in groups[1:] if unsettled_days(held)])
+    earlier = _remembered(cell) if turns or groups or cell.weekdays or cell.earlier else ()
+    apart = [held if may_show(held, earlier) else [] for _, held in turns]
+    ways = _ways(history, carried, groups or [(days, trips)], apart)
+    unsettled = unsettled_days(ways) | _of_another_exit(history, groups, turns)
+    # Days that are known to differ may have too few trips for figures, as after a change.
+    unsettled |= sum(masks[1:]) & ~sum([mask for mask, _ in groups[1:]])
     new = Cell(evidence, history, 0, b"", exits, carried, unsettled=unsettled)
     return msgspec.structs.replace(
         new,
         jam=cell.jam and (evidence.waits is None) == (cell.evidence.waits is None),
         turns=tuple([packed(held) for _, held in turns]),
         weekdays=tuple([(mask, packed(held)) for mask, held in groups]),
-        only_on=0 if groups else only_day(trips),
+        earlier=earlier,
+        only_on=known_days(own) if groups else only_day(trips),
         lull=max(filter(None, lulls), key=lambda one: (one.is_new, one.factor), default=None),
     ), trips
 
 
-def _weekdays(before: Cell, every: list[Trip], masks: list[int]) -> list[tuple[int, list[Trip]]]:
+def _ways(
+    history: bytes, carried: bool, served: Served, turns: list[list[Trip]]
+) -> list[tuple[list[Trip], Served]]:
+    """Each exit's trips, with what it is served: its own figures, but for days that have theirs."""
+    mask, (days, usual), odd = 0 if carried else CARRIED, served[0], served[1:]
+    return [
+        (trips, [(days, held if place and len(held) >= STEP else usual), *odd])
+        for place, held in enumerate(turns)
+        if len(trips := trips_of(history, mask | EXIT, place)) >= STEP
+    ] or [(trips_of(history, mask), served)]
+
+
+def _of_another_exit(
+    history: bytes, groups: Served, turns: list[tuple[list[Trip], list[Trip]]]
+) -> int:
+    """The odd days whose trips mostly took a turn that the usual days do not name.
+
+    Their figures would pass for those of the turns that are named.
+    """
+    unnamed = [n for n, (_, held) in enumerate(turns) if n and len(held) < STEP and groups[1:]]
+    took = {trip for place in unnamed for trip in trips_of(history, EXIT, place)}
+    return sum([mask for mask, held in groups[1:] if 2 * len(took.intersection(held)) >= len(held)])
+
+
+def _weekdays(before: Cell, every: list[Trip], masks: list[int]) -> Served:
     """Each group moves by a step or not at all, and so does any sum of them."""
     was = _by_weekday(before) if before.history else []
-    groups = []
+    groups, earlier = [], _behind_figures(before)
     for mask, now in zip(masks, counted_apart([made_on(m, every) for m in masks]), strict=True):
-        if len(now) >= STEP:
-            groups.append((mask, next((one for one in was if _held(one, now) != now), now)))
+        held = next((one for one in was if _held(one, now) != now), now)
+        if len(now) >= STEP and (held is not now or _is_apart(now, earlier)):
+            groups.append((mask, held))
     if not groups or groups[0][0] != masks[0]:
         return []
     pairs = product(_sums(was), _sums([one for _, one in groups]))
@@ -287,8 +323,39 @@ def _turns(
     if before.history and not was:
         was[min(marks_of(before.history)) & EXIT] = counted_in(before)
     every = [made_on(days, trips_of(history, mask, place)) for place in range(max(places) + 1)]
-    now = counted_apart(every)
-    return [(every[place], _held(was.get(place, []), trips)) for place, trips in enumerate(now)]
+    now, earlier = counted_apart(every), _behind_figures(before)
+    return [
+        (every[place], trips if _is_apart(trips, earlier) else was.get(place, []))
+        for place, trips in enumerate(now)
+    ]
+
+
+def _behind_figures(cell: Cell) -> list[list[Trip]]:
+    """The trips behind each figure that it may lately have published, oldest first."""
+    if not cell.history:
+        return []
+    turns = [trips for trips in map(trips_of, cell.turns) if len(trips) >= STEP]
+    return [*map(trips_of, cell.earlier), *turns, *_by_weekday(cell)]
+
+
+def _remembered(before: Cell) -> tuple[bytes, ...]:
+    """The latest that are of few trips, or that a waiting turn is within a step of."""
+    kept = [
+        packed(trips)
+        for trips in reversed(_behind_figures(before))
+        if len(trips) <= _FEW_TRIPS or not may_show(trips, before.turns)
+    ]
+    return tuple(dict.fromkeys(kept))[:_REMEMBERED][::-1]
+
+
+def may_show(trips: list[Trip], earlier: tuple[bytes, ...]) -> bool:
+    """Whether a turn's trips may get figures. They may have waited while nearly the whole."""
+    return all(_held(trips_of(one), trips) == trips for one in earlier)
+
+
+def _is_apart(now: list[Trip], earlier: list[list[Trip]]) -> bool:
+    """Whether a step from each of those. A turn's trips may be nearly a day's, or the whole's."""
+    return now in earlier or all(_held(one, now) == now for one in earlier)
 
 
 def _held(was: list[Trip], now: list[Trip]) -> list[Trip]:

@@ -10,10 +10,11 @@ from typing import Final
 
 from msgspec.structs import astuple, replace
 
+from hivewise.model.choosing import turned_into
 from hivewise.model.citymap import Segment
 from hivewise.model.confidence import significant
 from hivewise.model.consensus import TWO_AGAINST, contradicts, weigh
-from hivewise.model.estimate import EVERY_DAY, Consensus, Estimate, Figures, Lull
+from hivewise.model.estimate import EVERY_DAY, MOST_LULL, Consensus, Estimate, Figures, Lull
 from hivewise.model.news import Verdict, judge
 from hivewise.model.observation import MAX_SECONDS
 from hivewise.model.sifting import median
@@ -22,7 +23,7 @@ _ANOTHER_DAY: Final[tuple[float, ...]] = (2.0, log(1.15))
 """In standard errors and in log time. A rider of another day who is nearer is pooled as usual."""
 _WITNESSES: Final = 1 / 3
 """Of those heard, who must have seen a lull or odd dates. The rest may be away, or drive seldom."""
-_MOST_FACTOR: Final = 10.0
+_NEAR: Final = exp(TWO_AGAINST[1])
 _DEEP: Final = 1.4
 """A factor, which is rounded up. A lesser lull only widens the interval."""
 
@@ -37,13 +38,25 @@ def judge_on(
     else:
         verdict = judge(estimates, days, exit, road, today)
     _allow_for_lull(verdict, estimates)
-    asked = bit or EVERY_DAY
-    unsettled = sum([estimates[n].unsettled & asked == asked for n in verdict.behind])
+    unsettled = _unsettled(bit, [estimates[n] for n in verdict.behind])
     # Two are enough among many, since most who have seen the change still wait for a step.
     is_unsettled = unsettled >= min(_WITNESSES * len(verdict.behind), 2)
     if is_unsettled or _rests_on_a_guess(estimates[verdict.winners[0]], estimates):
         verdict.disputed = True
     return verdict
+
+
+def _unsettled(bit: int, heard: list[Estimate]) -> int:
+    """How many doubt their figures for the day.
+
+    One does not count if it has grouped that day with others, which another expert tells apart.
+    """
+    asked = bit or EVERY_DAY
+    if not (doubting := [one for one in heard if one.unsettled & asked == asked]):
+        return 0
+    known = [d.mask for one in heard if one not in doubting for d in one.weekdays if d.own]
+    groups = [sum([d.mask for d in one.weekdays if d.own and d.mask & bit]) for one in doubting]
+    return sum([not any(own & mask and own & ~mask for mask in known) for own in groups])
 
 
 def goes_by_weekday(estimate: Estimate) -> bool:
@@ -62,14 +75,16 @@ def _by_weekday(
     road: Segment | None, today: int,
 ) -> Verdict:  # fmt: skip
     views = [on_day(bit, one) for one in estimates]
-    witnesses = [n for n, one in enumerate(estimates) if any(d.mask & bit for d in one.weekdays)]
-    absent = {n for n, one in enumerate(estimates) if any(d.own is None for d in one.weekdays)}
-    absent.difference_update(witnesses)
     places = list(range(len(views)))
+    absent = {n for n in places if _lacks(bit, estimates[n])}
+    witnesses = [n for n in places if estimates[n].weekdays and n not in absent]
+    tell_apart = [n for n in witnesses if estimates[n].weekdays[0].own is not None]
     nearest = witnesses or [n for n in places if n not in absent]
-    if nearest and absent:
+    if nearest and (absent or tell_apart):
         theirs = weigh([views[n] for n in nearest], None, road)[0]
         unlike = {n for n in absent if contradicts(theirs, views[n], road, _ANOTHER_DAY)}
+        if tell_apart:
+            unlike |= {n for n in places if n not in witnesses and _mixes_days(views[n], theirs)}
         places = [n for n in places if n not in unlike]
     verdict = judge([views[n] for n in places], [days[n] for n in places], exit, road, today)
     verdict.winners = [places[n] for n in verdict.winners] if verdict.disputed else [0]
@@ -78,9 +93,21 @@ def _by_weekday(
     if first not in places and not _is_near(views[first].seconds, consensus.seconds):
         alike = [n for n in places if _is_near(views[n].seconds, consensus.seconds)]
         verdict.winners, verdict.disputed = alike or verdict.winners, True
-    if not nearest or _is_doubted(consensus, [views[n] for n in witnesses], exit, road):
+    if not nearest or _is_doubted(bit, consensus, [views[n] for n in witnesses], exit, road):
         verdict.disputed = True
     return verdict
+
+
+def _lacks(bit: int, estimate: Estimate) -> bool:
+    """Whether it says which days it knows, and that is not among them."""
+    days = estimate.weekdays
+    return any(one.own is None for one in days) and not any(one.mask & bit for one in days)
+
+
+def _mixes_days(one: Estimate, theirs: Consensus) -> bool:
+    """A rider with too few weeks to tell the days apart shows a slow day as stops."""
+    has_theirs = one.stops is not None and one.low_s / _NEAR < theirs.seconds < one.high_s * _NEAR
+    return has_theirs and not _is_near(one.seconds, theirs.seconds)
 
 
 def on_day(bit: int, estimate: Estimate) -> Estimate:
@@ -98,18 +125,25 @@ def _is_sound(own: Figures) -> bool:
 
 
 def _is_doubted(
-    consensus: Consensus, witnesses: list[Estimate], exit: int | None, road: Segment | None
-) -> bool:
+    bit: int, consensus: Consensus, witnesses: list[Estimate], exit: int | None,
+    road: Segment | None,
+) -> bool:  # fmt: skip
     """Those who know the day may be outnumbered, and their turns' figures are of other days."""
     for one in witnesses:
-        if one.weekdays[0].own and any(turn.exit == exit and turn.own for turn in one.turns):
+        is_odd = any(days.mask & bit and days.own for days in one.weekdays)
+        if is_odd and any(turn.exit == exit and turn.own for turn in one.turns):
             return True
-    return bool(witnesses) and all(contradicts(consensus, one, road) for one in witnesses)
+    return bool(witnesses) and all(
+        not _is_near(consensus.seconds, said.seconds)
+        if one.weekdays[0].own is not None and said.stops is None
+        else contradicts(consensus, said, road)
+        for one in witnesses
+        for said in [turned_into(one, exit) or one]
+    )
 
 
 def _is_near(one_s: float, other_s: float) -> bool:
-    most = exp(TWO_AGAINST[1])
-    return one_s <= most * other_s and other_s <= most * one_s
+    return one_s <= _NEAR * other_s and other_s <= _NEAR * one_s
 
 
 def _allow_for_lull(verdict: Verdict, estimates: Sequence[Estimate]) -> None:
@@ -123,8 +157,11 @@ def _allow_for_lull(verdict: Verdict, estimates: Sequence[Estimate]) -> None:
         verdict.disputed = True
     # A turn or a day may be slower than the figures that the factor goes with.
     before = [_before_s(one.lull, max(one.seconds, consensus.seconds)) for one in quiet]
-    if before and (high_s := median(sorted(before))) > consensus.high_s:
-        verdict.consensus = replace(consensus, high_s=high_s, jam=True)
+    if before and (earlier_s := median(sorted(before))) > consensus.seconds:
+        lull = significant(min(earlier_s / consensus.seconds, MOST_LULL))
+        verdict.consensus = replace(consensus, lull=lull)
+        if earlier_s > consensus.high_s:  # `jam` is for phones that do not read `lull`
+            verdict.consensus = replace(verdict.consensus, high_s=earlier_s, jam=True)
 
 
 def in_lull(figures: Estimate, lull: Lull | None) -> Estimate:
@@ -134,7 +171,7 @@ def in_lull(figures: Estimate, lull: Lull | None) -> Estimate:
 
 def _before_s(lull: Lull | None, seconds: float) -> float:
     """A peer may send any factor."""
-    factor = min(lull.factor, _MOST_FACTOR) if lull is not None and lull.factor > 1 else 1.0
+    factor = min(lull.factor, MOST_LULL) if lull is not None and lull.factor > 1 else 1.0
     return significant(min(seconds * factor, float(MAX_SECONDS)))
 
 

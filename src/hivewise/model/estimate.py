@@ -11,6 +11,8 @@ MOST_TURNS: Final = 7
 MOST_ODD_DAYS: Final = 2
 """Groups of days with figures of their own."""
 EVERY_DAY: Final = 0b1111111
+MOST_LULL: Final = 10.0
+"""The greatest factor of a lull that is believed."""
 
 
 class Stops(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -98,6 +100,8 @@ class Consensus(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The deviation of log time between riders, if they plainly differ. The interval has it."""
     divided: bool = False
     """Whether several experts have quite another time, or most have none of its stops."""
+    lull: float = 1.0
+    """The road's earlier time over this one, if it has lately become quicker."""
 
 
 class Paces(msgspec.Struct, frozen=True, array_like=True, gc=False):

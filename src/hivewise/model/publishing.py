@@ -38,7 +38,7 @@ from hivewise.model.citymap import Segment
 from hivewise.model.confidence import NO_PRIOR, Prior, estimate, mode_number, prior_of
 from hivewise.model.context import SLOT_BITS, Context, is_coarse, split
 from hivewise.model.dates import in_lull
-from hivewise.model.estimate import Estimate, Figures, Turn, Weekdays
+from hivewise.model.estimate import EVERY_DAY, MOST_ODD_DAYS, Estimate, Figures, Turn, Weekdays
 from hivewise.model.history import CARRIED, TOLD, last_day, trips_of
 from hivewise.model.jams import Days, group_of, is_judged, jammed
 from hivewise.model.moments import evidence_of
@@ -390,7 +390,11 @@ class Model(Snapshot):
             for mask, trips in cell.weekdays[1:]:
                 said = estimate(rounded(evidence_of(trips_of(trips))), usual, day)
                 days.append(Weekdays(mask, _figures(in_lull(said, cell.lull))))
-            days += [Weekdays(cell.only_on)] if cell.only_on else []
+            if cell.only_on and len(days) < MOST_ODD_DAYS:
+                days.append(Weekdays(cell.only_on))
+            elif cell.only_on:  # with no room to say which days it knows, it doubts the others
+                unsettled = cell.unsettled | EVERY_DAY - cell.only_on
+                whole = msgspec.structs.replace(whole, unsettled=unsettled)
             whole = msgspec.structs.replace(whole, weekdays=tuple(days), lull=cell.lull)
         if not (cell.exits or cell.jam):
             return whole

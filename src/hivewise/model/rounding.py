@@ -16,7 +16,7 @@ from typing import Final
 
 from hivewise.model.posterior import STEP, USUAL_SPREAD, Evidence, Waits
 
-REVISION: Final = 12
+REVISION: Final = 13
 """Raise it when the same evidence would be published differently, so that versions change too."""
 TIME_GRID: Final = 0.01
 """The finest, in log time."""

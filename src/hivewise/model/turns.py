@@ -10,7 +10,7 @@ from collections.abc import Callable
 from math import comb, log, sqrt
 from typing import Final
 
-from hivewise.model.cells import Cell, counted_in, drives
+from hivewise.model.cells import Cell, counted_in, drives, may_show
 from hivewise.model.citymap import Segment
 from hivewise.model.estimate import Estimate
 from hivewise.model.history import EXIT, Trip, marks_of, trips_of
@@ -46,7 +46,9 @@ def turns_of(
         if len(own) < STEP or _is_one_odd_day(own, groups[-1], rest):
             continue
         # The whole may have missed a change that this exit shows, or have dropped this exit.
-        rivals = [rest, *others, whole if is_a_step(whole, own) else []]
+        # If it is nearly the whole, the two figures would show the other trips by difference.
+        is_safe = (own == whole or is_a_step(whole, own)) and may_show(own, cell.earlier)
+        rivals = [rest, *others, whole] if is_safe else []
         has_changed = bisect_left(trips_of(cell.history, EXIT, place), own[0]) >= STEP
         if any(len(trips) >= STEP and _differ(own, trips, has_changed) for trips in rivals):
             turns.append((exit, rounded(evidence_of(own))))

@@ -44,7 +44,14 @@ def only_day(trips: list[Trip]) -> int:
         return 0
     bit, most = Counter(bits).most_common(1)[0]
     others = len(dates) - most
-    return bit if most > STEP * (others + 1) and others < STEP else 0
+    return bit if most >= STEP * (others + 1) and others < STEP else 0
+
+
+def known_days(trips: list[Trip]) -> int:
+    """The mask of the days with a step's worth of dates, or 0 if the rest have as many together."""
+    counts = Counter([bit_of(day) for day in {day for day, _ in trips}])
+    rare = sum([count for count in counts.values() if count < STEP])
+    return 0 if rare >= STEP else sum([bit for bit, count in counts.items() if count >= STEP])
 
 
 def unlike_days(every: list[Trip], current: list[Trip]) -> list[int]:
