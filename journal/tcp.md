@@ -41,3 +41,21 @@ The client now pings first, and sends a question once. It pays a round trip for 
 To send a second try that names the first box, as a phone does, would save both. It needs a new public call, and was not built.
 
 A browser asks leave for each new URL, so `GET /v1/ask` took two round trips for every question. The client uses `POST /v1/ask-many`, whose leave lasts two hours.
+
+## After 0.9.0: a choice for each address
+
+Independent testers found nine faults in the first design, from [3121](bugs/3121-one-silence-chose-tcp-for-all.md) on. One silence moved every address to TCP, and every wait suited only a quick link.
+
+| Choice | Why not, or why |
+| --- | --- |
+| Send only calls by both paths | A reviewer tried it. With the boxes down, a relay gave 16 answers of 45. |
+| Start on TCP alone if UDP was blocked last time | A phone whose next network blocks TCP would stay offline through restarts. |
+| **Both paths while UDP is in doubt, and TCP alone only while that address answers there** | A wrong doubt costs a connection and some bytes, and never a packet. So the block can be remembered too. |
+
+The fear of two cookies was unfounded. A hub repeats its WELCOME for a dial's second HELLO, whichever address that comes from.
+
+**Large packets.** Small packets end any silence, so a path that drops only large ones needs its own test. After losses a phone sends a knock of 1,200 bytes, and a box pads its cookie to match, which tests both ways.
+To turn to TCP at the first loss would have moved every phone on a lossy link. A box of 0.9.0 does not pad, so with it only the way up is tested.
+
+**Late packets.** They were judged against the quickest, so a slow link's own queue made all of them late. They are now judged against the last that was taken. A queue grows a packet at a time, and a cut adds its length at once.
+Bounding the kernel's send queue was not built: it would drop the replies to a long route, and the queue's cause lay above, in [the pace of a deposit](slow-uplinks.md).

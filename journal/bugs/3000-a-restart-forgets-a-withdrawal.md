@@ -1,6 +1,6 @@
 # 3000. A phone that restarts does not tell a keeper that missed its erase
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** 5,000 fresh schedules, in `962015 --most-boxes 20 --sleep`
 
@@ -12,7 +12,10 @@ This phone restarted, sent its withdrawals again, had new receipts and forgot th
 
 A second cause lies behind that one. A phone gives a record to a needy side no sooner than 9 s after it last sent it anywhere, and this one was killed after 7 s.
 
-**What may mend it.** Keep each withdrawal that a start finds on the disk for 3 minutes more. That mends the story. The schedule passes only if the wait of 9 s is cut too, as to 1 s, and neither change mends it alone.
-They alter what every phone sends after a restart or a cut, and were tried on nothing else, so they are not in the product.
+**Fix.** A withdrawal's row says until when it matters, by the hubs' clock, so it lasts its three minutes through any restarts. Meanwhile a needy side is given it after 1 s. Other records still wait 9 s.
 
-**Test.** Expected to fail: `test_a_keeper_that_missed_an_erase_has_it_from_a_phone_that_has_restarted` in `tests/known/test_untold_changes.py`, and the schedule in `tests/known/test_fresh_schedules.py`.
+**Cost.** A phone that restarts within those minutes sends the withdrawal again, and its disk names that zone until a run after them.
+
+**What failed.** The first trial kept each withdrawal for 3 minutes from the start. A phone whose runs are all short would then never forget an erased place.
+
+**Test.** `tests/deposits/test_retold_erases.py`, and the schedule in `tests/known/test_fresh_schedules.py`.

@@ -1,6 +1,6 @@
 # 3001. A phone that wakes drops a new box's address, which waited in its socket
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** 5,000 fresh schedules, in `962104 --most-boxes 20 --sleep`
 
@@ -12,7 +12,9 @@ By then one was retired and the other was beyond a cut. The phone is behind a NA
 
 This is close to [limit 86](86-box-never-heard-of.md), but that proof does not cover it, since the address did reach the phone.
 
-**What may mend it.** Take the addresses from a stale packet. The schedule passes if stale casts are read, but that lets in every other stale cast too.
-It does not mend the story, where an urgent repeat comes first and ends the link. The story passes if no stale packet is dropped. Neither was tried on anything else, and neither is in the product.
+**Fix.** A phone takes addresses from a stale packet, and nothing else. A link that a stale repeat shows to be over ends only once the rest has been read. A dial checks the name, so an old address does no harm.
+Over TCP a late packet is still dropped whole, so there the case is as in limit 86.
 
-**Test.** Expected to fail: `test_an_erase_reaches_a_box_that_was_added_just_after_the_phone_fell_asleep` in `tests/known/test_untold_changes.py`, and the schedule in `tests/known/test_fresh_schedules.py`.
+**What failed.** Reading all stale casts passed the schedule but not the story, where an urgent repeat comes first and ends the link.
+
+**Test.** `test_an_erase_reaches_a_box_that_was_added_just_after_the_phone_fell_asleep` in `tests/deposits/test_retold_erases.py`, and the schedule in `tests/known/test_fresh_schedules.py`.

@@ -65,3 +65,17 @@ def test_an_erase_reaches_a_box_that_was_added_just_after_the_phone_fell_asleep(
     town.publish("ann", {ROAD: 0})
     town.run(12)
     assert town.ask("new", ROAD).node == "bob"
+
+
+@pytest.mark.sweep(quick_every=6)
+@pytest.mark.parametrize("offline_s", [9.0, 8.0, 8.5, 9.5, 10.0, 10.5])
+def test_the_network_may_return_at_any_moment_of_an_outage(offline_s):
+    town = Town(3)
+    heal = town.partition("ann")
+    town.publish("ann", {ROAD: 0})
+    town.network.call(town.devices["ann"], lambda router: router.notify("woke"))
+    town.run(offline_s)
+    heal()
+    town.network.call(town.devices["ann"], lambda router: router.notify("network_changed"))
+    town.until_receipt("ann")
+    assert town.ask("f0", ROAD).node == "bob"

@@ -6,10 +6,11 @@ import struct
 
 import pytest
 
+from hivewise import embed
 from hivewise.links.handshake import HEADER_BYTES, ID_BYTES, knock
 from hivewise.node.config import ConfigError, load_config, split_address
 from hivewise.node.hooks import Hooks
-from hivewise.node.runtime import peering, tcp
+from hivewise.node.runtime import fallback, peering, tcp
 from hivewise.node.runtime.assembly import serve
 from tests.client.town import OWN_HOST, answered, confirmed, eventually, trips
 
@@ -171,3 +172,14 @@ async def test_a_phone_that_froze_just_after_it_connected_drops_what_waited(monk
         connection.data_received(framed(b"old", 0.1) + framed(b"new", 59.9))
         connection.close()
     assert taken == [b"new"]
+
+
+@pytest.mark.long
+async def test_a_launch_tries_tcp_at_once_where_udp_was_blocked(town, monkeypatch):
+    box, owner, _ = await walled_box(town, port := free_port())
+    await owner.observe(trips(1))
+    config = town.configure("phone", seeds=(box.peer,), tcp_port=port)
+    for _ in range(2):
+        async with embed(config, http=False) as phone:
+            assert (await answered(phone)).node == "box"
+        monkeypatch.setattr(fallback, "BLOCKED_S", 1000)
