@@ -8,14 +8,11 @@ from msgspec.structs import replace
 from hivewise.lab.sim.story import Story
 from hivewise.model.context import MODES, context_of, slot_of
 from hivewise.model.notices import LONGEST_NOTICE_S, PATIENCE_S, RoadNotice
-from hivewise.routing.greetings import encode
-from hivewise.routing.hub.storage.disk import read_row, row_without_figures
-from hivewise.routing.hub.storage.packing import pack
-from hivewise.routing.messages import Deposit, Record
+from hivewise.routing.interface import NOTICE_ROWS
+from hivewise.routing.messages import Deposit
 from hivewise.routing.params import GRACE_S, TRUST_S
 from hivewise.routing.peer import Peer
-from hivewise.routing.records import notice_name
-from hivewise.routing.saved import STANDING, Kept, filed, read
+from hivewise.routing.saved import STANDING, Kept, read
 from tests.deposits.town import REPEAT_S, ROAD, Town
 from tests.sim.test_copies import city, rush, volunteers
 
@@ -26,10 +23,10 @@ UNTIMED = Town.context(6)
 
 def give(story, box, factor=CLOSED, lasts_s=HOUR_S, roads=(7,), modes=EVERY_MODE):
     """Returns the roads that have yet to have their receipts."""
-    notices = {n: None if factor is CLEAR else RoadNotice(n, factor, modes, 1, box) for n in roads}
-    given = []
+    terms, given = None if factor is CLEAR else RoadNotice(0, factor, modes, 1, box), []
     story.network.call(
-        story.devices[box], lambda router: given.append(router.role.noticing.give(notices, lasts_s))
+        story.devices[box],
+        lambda router: given.append(router.role.board.noticing.give(roads, terms, lasts_s).waiting),
     )
     return given[0]
 
@@ -50,6 +47,13 @@ def told(town, askers=("cat",), context=ROAD, seconds=3):
     """By every reply that a keeper made."""
     every = town.load(list(askers), [context], 10, seconds)
     return {factor_in(one) for one in every if one.outcome.reason not in ("timeout", "no_route")}
+
+
+def holders(town):
+    def has_one(box):
+        return any(key[:1] == NOTICE_ROWS != key for key in town.devices[box].shelf)
+
+    return [box for box in town.all_boxes if has_one(box)]
 
 
 def set_clocks_wrong(town):
@@ -176,9 +180,9 @@ def test_it_outlasts_the_lease_and_leaves_nothing_behind():
         return told(town, town.all_boxes)
 
     assert after_days_off(19) == {CLOSED}
-    assert after_days_off(2) == {CLEAR} and b"notice 7" in town.disks()
+    assert after_days_off(2) == {CLEAR} and holders(town) == town.all_boxes
     assert after_days_off(LONGEST_NOTICE_S / 86_400 - 20) == {CLEAR}
-    assert b"notice 7" not in town.disks()
+    assert not holders(town)
 
 
 @pytest.mark.sweep(quick_every=5)
@@ -200,23 +204,13 @@ def test_an_old_disk_brings_back_none_that_was_cleared_or_replaced(is_cut_off, l
     assert told(town, town.all_boxes, seconds=15) == {CLEAR}
 
 
-def test_one_that_cannot_be_saved_ends_the_last_and_is_fetched_again():
-    def row(number):
-        notice = RoadNotice(7, float(number), EVERY_MODE, 1, "f0")
-        record = Record(1, notice_name(7), b"", number, after_ms=1000, notice=notice)
-        return encode(filed(pack(record), HOUR_S, None))
-
-    left = read_row(row_without_figures(row(2), row(9)))[0].head
-    assert left.notice is None and 2 < left.number < 9
-
-
 @pytest.mark.parametrize("seed", range(4))
 def test_boxes_that_give_at_once_agree_and_a_later_one_wins(seed):
     town = Town(seed=seed)
     waiting = [give(town, box, 2.0 + n) for n, box in enumerate(town.all_boxes)]
     town.run_until(lambda: not any(waiting), GRACE_S)
     assert len(told(town, town.all_boxes) - {CLEAR}) == len(told(town, town.all_boxes)) == 1
-    town.devices["f1"].router.role.noticing._stamp += 10**9  # as if its clock were days ahead
+    town.devices["f1"].router.role.board.noticing._stamp += 10**9  # as if its clock were days ahead
     for box, factor in ("f1", 9.0), ("f0", 10.0):
         gives(town, box, factor)
         assert told(town, town.all_boxes, seconds=1) == {factor}
@@ -255,7 +249,7 @@ def test_a_phone_can_neither_give_nor_clear_one(under_the_roads_name):
     def forge(by, to, message):
         if by == "bob" and isinstance(message, Deposit):
             for place, (record, left_ms) in enumerate(message.records):
-                node = notice_name(7) if under_the_roads_name else record.node
+                node = "notice 7" if under_the_roads_name else record.node
                 notice = RoadNotice(7, CLOSED, EVERY_MODE, 1, "f0")
                 message.records[place] = replace(record, node=node, notice=notice), left_ms
                 forged.append(record)
@@ -269,13 +263,12 @@ def test_a_phone_can_neither_give_nor_clear_one(under_the_roads_name):
 
 
 @pytest.mark.long
-def test_among_many_boxes_only_the_keepers_hold_it():
+def test_among_many_boxes_each_holds_it():
     town = Town(boxes=70)
     box = town.others()[-1]
-    town.publish(box, {ROAD: 0.3})  # its own record goes to the same giver, for the same zone
     assert gives(town, box, roads=(6, 7)) < 2
     assert told(town, town.all_boxes) == told(town, context=UNTIMED) == {CLOSED}
-    assert [one for one in town.all_boxes if b"notice" in town.disks(one)] == town.keepers()
+    assert holders(town) == town.all_boxes
     assert town.status(box).settled
 
 

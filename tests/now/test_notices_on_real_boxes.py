@@ -9,9 +9,12 @@ from zoneinfo import ZoneInfo
 import pytest
 from typer.testing import CliRunner
 
-from hivewise import BadRequest, NotAllowed
+from hivewise import BadRequest, NotAllowed, Unavailable
 from hivewise.cli.app import app
 from hivewise.node.folder import Folder
+from hivewise.node.runtime import exporting
+from hivewise.routing.hub.notices import giving
+from hivewise.routing.hub.notices.serving import Notices
 from tests.client.conftest import box, town  # noqa: F401
 from tests.client.test_export import export, streets  # noqa: F401
 from tests.client.town import ASK, OWN_HOST, answered, eventually, http, trips
@@ -127,6 +130,39 @@ async def test_the_export_closes_and_slows_roads_while_they_hold(streets):
     assert during[101, 102] == 0 < after[101, 102]
     assert during[1312, 1313] == pytest.approx(after[1312, 1313] / 3, rel=0.1)
     assert during[1313, 1312] == after[1313, 1312]
+
+
+@pytest.mark.long
+@pytest.mark.source
+async def test_the_export_closes_a_road_whose_reply_lacks_its_notice(streets, monkeypatch):
+    _, client, roads = streets
+    await client.wait_until_ready()
+    await client.notice([roads[101, 102].segment], later(days=2), closed=True)
+    monkeypatch.setattr(
+        Notices, "add_to", lambda _, reply, *__: setattr(reply, "reason", "no_route")
+    )
+    assert (await export(f"08:10 rain --date {later(days=1):%Y-%m-%d}")).stdout == "101,102,0,\n"
+
+
+@pytest.mark.source
+async def test_a_box_that_may_lack_a_notice_exports_nothing(streets, monkeypatch):
+    await streets[1].wait_until_ready()
+    monkeypatch.setattr(Notices, "is_sure", lambda _: False)
+    monkeypatch.setattr(exporting, "_RESTS_S", (0,))
+    with pytest.raises(Unavailable, match="which roads are closed"):
+        await streets[1].speeds("08:10", "rain")
+    assert (await streets[1].notices()).unheard_zones
+
+
+@pytest.mark.long
+@pytest.mark.source
+async def test_one_past_the_limit_is_refused(box, monkeypatch):
+    await box[1].wait_until_ready()
+    monkeypatch.setattr(giving, "MOST_ROADS", 2)
+    await box[1].notice([1, 2], later(hours=1), closed=True)
+    with pytest.raises(BadRequest, match="at most 100,000 different segments"):
+        await box[1].notice([2, 3], later(hours=1), closed=True)
+    await box[1].notice([2], clear=True)
 
 
 @pytest.mark.sweep(quick_every=5)

@@ -27,14 +27,14 @@ class NoticeWanted(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class NoticeGiven(msgspec.Struct, frozen=True):
-    """So many segments' keepers have it safe. It ends in `lasts_s`, whatever any clock says."""
+    """It is safe for so many segments. It ends in `lasts_s`, whatever any clock says."""
 
     segments: int
     lasts_s: int
 
 
 class Notices(msgspec.Struct, frozen=True):
-    """There may be more in `unheard_zones`, whose keepers are all down or catching up."""
+    """`unheard_zones` is 0, or else all of them: the box is cut off or catching up."""
 
     notices: list[Notice]
     unheard_zones: int

@@ -51,7 +51,7 @@ def _describe(found: Notices) -> str:
     lines.append(f"Notices in force: {len(found.notices):,}.")
     if found.unheard_zones:
         lines.append(
-            f"There may be more: the keepers of {found.unheard_zones:,} zones are all down or"
-            " catching up."
+            "There may be more, and these may be out of date: this box is cut off or catching up,"
+            f" so it cannot speak for {found.unheard_zones:,} zones."
         )
     return "\n".join(map(printable, lines))

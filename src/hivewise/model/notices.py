@@ -6,8 +6,10 @@ import msgspec
 
 LONGEST_NOTICE_S: Final = 30 * 86_400.0
 MOST_FACTOR: Final = 100
+MOST_ROADS: Final = 100_000
+"""That notices and clearings have named within the longest notice's time."""
 PATIENCE_S: Final = 20.0
-"""For a receipt. To go on until a cut healed might undo what was given elsewhere meanwhile."""
+"""For a receipt."""
 _LAST_UNIX_S: Final = 1 << 37
 
 

@@ -2,46 +2,80 @@
 
 import asyncio
 import time
-from typing import Final
+from typing import TYPE_CHECKING, Final
 
 from hivewise.api.errors import BadRequest, NotAllowed, Unavailable
 from hivewise.api.notices import MOST_SEGMENTS, NoticeGiven, Notices, NoticeWanted
 from hivewise.api.outcomes import notice_of
+from hivewise.api.replies import Notice
 from hivewise.api.when import unix_s_of
 from hivewise.model.context import MODES
-from hivewise.model.notices import LONGEST_NOTICE_S, MOST_FACTOR, PATIENCE_S, RoadNotice
+from hivewise.model.notices import (
+    LONGEST_NOTICE_S,
+    MOST_FACTOR,
+    MOST_ROADS,
+    PATIENCE_S,
+    RoadNotice,
+)
 from hivewise.node.device import Device
-from hivewise.node.fleet.survey import roll_call
+from hivewise.node.runtime.desk import Desk
 from hivewise.node.threads import in_thread
 from hivewise.routing.peer import Peer
 from hivewise.routing.phone.role import Phone
 
+if TYPE_CHECKING:  # a phone loads no hub code
+    from hivewise.routing.hub.notices.board import Board
+
 _LOOK_S: Final = 0.02
+_LISTED_A_TURN: Final = 500
+
+
+def board_of(desk: Desk) -> "Board | None":
+    """Call it within the driver. Only a box that is in the network has one."""
+    router = desk.router
+    if not isinstance(router, Peer) or isinstance(router.role, Phone):
+        return None
+    members = router.role.members_now()
+    return router.role.board if router.role.board.spreading.is_box(members.seat) else None
 
 
 async def give_notice(device: Device, wanted: NoticeWanted) -> NoticeGiven:
     """At a fog box: close or slow some roads until a time, or clear that. Ends with the receipt."""
     if device.config.kind != "fog":
         raise NotAllowed("only a fog box can give a notice, and this node is a phone")
-    notices, lasts_s = _checked(device, wanted)
-    router, ends_at = device.desk.router, time.monotonic() + PATIENCE_S
+    roads, terms, lasts_s = _checked(device, wanted)
+    ends_at = time.monotonic() + PATIENCE_S
     with device.driver:
-        if not isinstance(router, Peer) or isinstance(router.role, Phone):
+        if (board := board_of(device.desk)) is None:
             raise Unavailable("this box is suspended, or is no hub yet; try another")
-        waiting = router.role.noticing.give(notices, lasts_s)
-    while waiting and time.monotonic() < ends_at:
-        await asyncio.sleep(_LOOK_S)
-    if waiting:
+        if not board.noticing.has_room_for(roads):
+            raise BadRequest(
+                f"notices and clearings can name at most {MOST_ROADS:,} different segments within"
+                f" {LONGEST_NOTICE_S / 86_400:g} days. Those that they have named can still be"
+                " given another, or cleared"
+            )
+        command = board.noticing.give(roads, terms, lasts_s)
+    try:
+        while command.waiting and not command.is_outbid and time.monotonic() < ends_at:
+            await asyncio.sleep(_LOOK_S)
+    finally:
+        board.noticing.give_up(command)
+    if command.waiting and command.is_outbid:
         raise Unavailable(
-            f"no receipt came for {len(waiting):,} of {len(notices):,} segments, so riders may or"
-            " may not be told. Give it again once `hivewise fleet` shows two thirds of the boxes"
-            " up, and no zone short of keepers"
+            "another notice, which this box had yet to hear of, stands for some of these segments;"
+            " give this one again to replace it"
         )
-    return NoticeGiven(len(notices), round(lasts_s))
+    if command.waiting:
+        raise Unavailable(
+            f"no receipt came for {len(command.waiting):,} of {len(roads):,} segments, so riders"
+            " may or may not be told. Give it again once `hivewise fleet` shows two thirds of the"
+            " boxes up, and no zone short of keepers"
+        )
+    return NoticeGiven(len(roads), round(lasts_s))
 
 
-def _checked(device: Device, wanted: NoticeWanted) -> tuple[dict[int, RoadNotice | None], float]:
-    """By permanent id, and how long they last."""
+def _checked(device: Device, wanted: NoticeWanted) -> tuple[set[int], RoadNotice | None, float]:
+    """The permanent ids, the terms, and how long they last."""
     ids, factor = device.ids, wanted.factor
     if wanted.closed + wanted.clear + (factor is not None) != 1:
         raise BadRequest("give just one of closed, a factor and clear")
@@ -52,11 +86,11 @@ def _checked(device: Device, wanted: NoticeWanted) -> tuple[dict[int, RoadNotice
     for id in wanted.segments:
         if not ids.is_open(id):
             raise ids.why_not_open(id)
-    roads = [road for id in wanted.segments if (road := ids.permanent(id)) is not None]
+    roads = {road for id in wanted.segments if (road := ids.permanent(id)) is not None}
     if wanted.clear:
         if wanted.modes:
             raise BadRequest("a road has one notice, which is cleared for all modes; name none")
-        return dict.fromkeys(roads), 0.0
+        return roads, None, 0.0
     if wanted.until is None:
         raise BadRequest("say until when the notice holds")
     calendar, now = device.desk.calendar, time.time()
@@ -67,20 +101,25 @@ def _checked(device: Device, wanted: NoticeWanted) -> tuple[dict[int, RoadNotice
             f" box's clock it is {calendar.local(now):%Y-%m-%d %H:%M} in the city"
         )
     modes = sum({1 << MODES.index(mode) for mode in wanted.modes or MODES})
-    terms = factor or 0.0, modes, int(until), device.desk.name
-    return {road: RoadNotice(road, *terms) for road in roads}, until - now
+    return roads, RoadNotice(0, factor or 0.0, modes, int(until), device.desk.name), until - now
 
 
 async def list_notices(device: Device, _: None) -> Notices:
-    """The notices in force, by the word of every box in reach."""
-    members, reports = await roll_call(device)
-    found = {one.segment: one for report in reports for one in report.notices}
-    ids, clock, city, seating = device.ids, device.zone, device.city, members.seating
-    heard = {report.seat for report in reports if not report.catching_up}
+    """The notices in force, as this box has them."""
+    with device.driver:
+        if (board := board_of(device.desk)) is None:
+            raise BadRequest("this node is no hub; ask a fog box that is on the list")
+        is_sure = board.notices.is_sure()
+    found, work = list[RoadNotice](), 0
+    for some in board.notices.listing():
+        found += some
+        if (work := work + 1 + len(some)) >= _LISTED_A_TURN:
+            work = 0
+            await asyncio.sleep(0)
+    ids, clock = device.ids, device.zone
 
-    def unheard() -> int:
-        places = [city.place_of[zone] for zone in city.zones if seating.names.keys() - heard]
-        return sum(heard.isdisjoint(seating.keepers(place, seating.listed)) for place in places)
+    def described() -> list[Notice]:
+        found.sort(key=lambda one: one.segment)
+        return [notice_of(one, ids.own(one.segment), clock) for one in found]
 
-    listed = [notice_of(one, ids.own(road), clock) for road, one in sorted(found.items())]
-    return Notices(listed, await in_thread(unheard))
+    return Notices(await in_thread(described), 0 if is_sure else len(device.city.zones))

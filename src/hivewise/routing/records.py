@@ -22,17 +22,6 @@ _LAST_DAY: Final = date.max.toordinal()
 MOST_HOMES: Final = 8
 HELD_S: Final = 10.0
 """An entry gives up a record that has no receipt by then. Its device sends it again."""
-_NOTICE: Final = "notice "
-"""No device's name or alias has a space, so none can deposit under such a name."""
-
-
-def notice_name(segment: int) -> str:
-    return f"{_NOTICE}{segment}"
-
-
-def is_notice(record: Record) -> bool:
-    """Whether it is a road's, though its notice may have ended or been cleared."""
-    return record.node.startswith(_NOTICE)
 
 
 def seal_of(mark: int, zone: int) -> bytes:

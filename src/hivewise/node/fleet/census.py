@@ -12,8 +12,6 @@ from dataclasses import dataclass
 from functools import partial
 from typing import TYPE_CHECKING, Final
 
-from msgspec.structs import replace
-
 from hivewise.links.agenda import Agenda
 from hivewise.links.link import Link
 from hivewise.node.fleet.messages import Report, Reports, RollCall
@@ -88,10 +86,4 @@ class Census:
 
     def _end(self, number: int) -> None:
         if (begun := self._rounds.pop(number, None)) is not None:
-            begun.done(_without_repeats(begun.reports))
-
-
-def _without_repeats(reports: list[Report]) -> list[Report]:
-    """Every keeper of a zone has its notices."""
-    first = {one: report.seat for report in reversed(reports) for one in report.notices}
-    return [replace(r, notices=[one for one in r.notices if first[one] == r.seat]) for r in reports]
+            begun.done(begun.reports)

@@ -5,7 +5,6 @@ from typing import Annotated, Final, TypeAlias
 import msgspec
 from msgspec import Meta
 
-from hivewise.model.notices import RoadNotice
 from hivewise.node.editions.messages import Count, Message
 from hivewise.routing.greetings import SEATS, Percent, Seat
 
@@ -28,8 +27,6 @@ class Report(msgspec.Struct, frozen=True, array_like=True):
     handing_over: Count = 0
     stuck: list[Count] = []
     settled: Count = 0
-    notices: list[RoadNotice] = []
-    """Those in force in its zones, less any that another report beside it has."""
 
 
 class Release(Message, frozen=True, tag=115):

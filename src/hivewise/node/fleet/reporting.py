@@ -83,7 +83,6 @@ class Reporting:
         if (hub := self._hub()) is None:
             return report
         tables = hub.tables
-        kept = filter(None, map(tables.kept, list(tables.all)))
         return replace(
             report,
             epoch=tables.past.annals.disk,
@@ -91,5 +90,4 @@ class Reporting:
             handing_over=len(tables.leaving),
             stuck=sorted(tables.lost()),
             settled=hub.hearing.lists.settled,
-            notices=[one for table in kept for one in table.notices(self._agenda.now)],
         )

@@ -11,6 +11,7 @@ from pathlib import Path
 from hivewise.node.config import ConfigError
 from hivewise.node.runtime.driver import Driver
 from hivewise.node.runtime.kept import RETRY_S
+from hivewise.node.runtime.reactor import clock
 from hivewise.node.runtime.rowfile import Changes, RowFile
 from hivewise.node.threads import in_thread
 from hivewise.routing.interface import OWN_ROWS, Shelf
@@ -38,6 +39,11 @@ def _without_figures(data: bytes, unsaved: bytes | None) -> bytes | None:
     return row_without_figures(data, unsaved)
 
 
+def _cut(rows: dict[bytes, bytes]) -> Changes:
+    held = [one for its in by_zone(rows).values() for one in zip(its.keys, its.rows, strict=True)]
+    return {key: bare for key, row in held if (bare := _without_figures(row, None))}
+
+
 class DiskShelf(Shelf):
     """Serves one router from `open` to `close`. Writes that wait together share a sync.
 
@@ -45,9 +51,14 @@ class DiskShelf(Shelf):
     a full disk holds back none of the device's own records, and keeps no withdrawn figure.
     """
 
-    def __init__(self, path: Path, driver: Driver) -> None:
-        self._file, self._driver = RowFile(path), driver
+    def __init__(
+        self, path: Path, driver: Driver, outlasts_restore: Callable[[bytes], bool] = _is_own
+    ) -> None:
+        self._file, self._driver, self._outlasts_restore = RowFile(path), driver, outlasts_restore
         self._rows: dict[bytes, bytes] = {}
+        self._is_read = False
+        self._others_lapse_at = inf
+        """When all that it held as a keeper has lapsed, if it stays out of the network."""
         self.own: dict[bytes, bytes] = {}
         """The rows of the device's ledger, saved or not."""
         self.has_others = False
@@ -81,14 +92,14 @@ class DiskShelf(Shelf):
     async def open(self) -> None:
         await self.close()
         try:
-            self._rows = await in_thread(self._file.load, _is_own, Rows)
+            self._rows = await in_thread(self._file.load, self._outlasts_restore, Rows)
         except OSError as error:
             raise ConfigError(f"data: cannot read {self._file.path}: {error.strerror}") from None
         if self.restored:
             _log.warning("%s is a copy or is damaged, so it is not relied on", self._file.path)
         self.own = {key: row for key, row in self._rows.items() if _is_own(key)}
         self.has_others = len(self._rows) > len(self.own) or bool(by_zone(self._rows))
-        self._is_hung = self._file.is_behind
+        self._is_hung, self._is_read = self._file.is_behind, False
         self._closed.clear()
         self._start_writer()  # a crash may have left something to tidy
 
@@ -112,16 +123,38 @@ class DiskShelf(Shelf):
             return max(time.time() - self._file.path.stat().st_mtime, 0.0)
         return 0.0
 
-    async def drop_others(self) -> None:
-        """Deletes a keeper's rows, while no router keeps zones."""
-        if keys := [key for key in self._file.keys if not _is_own(key)]:
+    def stops_keeping(self, lease_s: float, ago_s: float) -> None:
+        """`ago_s` is by the wall clock."""
+        self._others_lapse_at = clock() + lease_s - ago_s
+
+    async def drop_lapsed(self) -> None:
+        """Call it now and then, while the node is out of the network."""
+        if clock() > self._others_lapse_at:
+            await self._drop_others(lambda key: False)
+
+    async def _drop_others(self, is_kept: Callable[[bytes], bool]) -> None:
+        if keys := [key for key in self._file.keys if not (_is_own(key) or is_kept(key))]:
             if not self.is_open:
                 await self.open()
-            self._rows = dict(self.own)
-            self.write(dict.fromkeys(keys), lambda: None)
+            await self._change_unread(dict.fromkeys(keys))
+
+    async def _cut_others(self) -> bool:
+        """Deletes only their figures. Returns False if a router has the rows."""
+        if not self.is_open:
+            await self.open()
+        if self._is_read:
+            return False
+        await self._change_unread(await in_thread(_cut, self._rows))
+        return True
+
+    async def _change_unread(self, changes: Changes) -> None:
+        if changes:
+            self.write(changes, lambda: None)
+        if not self._is_read:
+            await self.close()  # so that the next router reads what is left
 
     def read(self) -> dict[bytes, bytes]:
-        rows, self._rows = self._rows, {}
+        rows, self._rows, self._is_read = self._rows, {}, True
         return rows
 
     def write(self, changes: Changes, saved: Callable[[], None]) -> None:

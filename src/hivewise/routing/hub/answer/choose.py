@@ -33,6 +33,7 @@ from hivewise.routing.asker.questions import Expert
 from hivewise.routing.greetings import in_ms
 from hivewise.routing.hub.answer.live_experts import Live
 from hivewise.routing.hub.answer.query import Query
+from hivewise.routing.hub.notices.serving import Notices
 from hivewise.routing.hub.replica.zones import Tables
 from hivewise.routing.hub.storage.cached_reply import Basis, LiveExpert
 from hivewise.routing.hub.storage.table import Offer, Table
@@ -110,10 +111,11 @@ def _label(reply: Reply, have: int, shortfall: str, vouches: bool, is_open: bool
 
 class Consulting:
     def __init__(
-        self, host: Host, hearing: Hearing, tables: Tables, live: Live, expert: Expert
-    ) -> None:
+        self, host: Host, hearing: Hearing, tables: Tables, live: Live, expert: Expert,
+        notices: Notices,
+    ) -> None:  # fmt: skip
         self._host, self._agenda, self._hearing = host, host.agenda, hearing
-        self._tables, self._live, self._expert = tables, live, expert
+        self._tables, self._live, self._expert, self._notices = tables, live, expert, notices
         self.on_made: Callable[[Query, Table, Reply, Basis], None] | None = None
         live.on_news = self.consult
 
@@ -182,7 +184,7 @@ class Consulting:
         return answers, unheard
 
     def _finish(self, query: Query, table: Table, reply: Reply) -> None:
-        table.add_notice(reply, query.context, self._agenda.now)
+        self._notices.add_to(reply, query.context, table.zone)
         if query.asked or query.aside or not table.standing.is_whole(self._agenda.now):
             query.basis = None
         if query.basis is not None and (on_made := self.on_made) is not None:
@@ -311,7 +313,7 @@ class Consulting:
             behind = [voices[place].answer for place in verdict.behind]
         vouches = table.standing.vouches(self._hearing, self._agenda.now)
         _label(reply, voices[0].confidence if voices else 0, "expert_lost", vouches, is_open)
-        table.add_notice(reply, context, self._agenda.now)
+        self._notices.add_to(reply, context, table.zone)
         return reply, behind
 
     def _gather(

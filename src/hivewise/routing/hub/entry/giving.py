@@ -16,10 +16,10 @@ from hivewise.routing.hub.messages import BOX, HOLDS, LACKS, SPREAD, Give, Given
 from hivewise.routing.hub.placement.next_hop import Ways
 from hivewise.routing.interface import Host
 from hivewise.routing.messages import Carry, Receipt
-from hivewise.routing.records import HELD_S, is_notice
+from hivewise.routing.records import HELD_S
 
-_From: TypeAlias = tuple[int, int, str]
-"""An entry and a ticket. A sender has one record in a zone, so a notice adds its own name."""
+_From: TypeAlias = tuple[int, int]
+"""An entry and a ticket."""
 
 
 class Giving:
@@ -35,8 +35,8 @@ class Giving:
 
     def on_give(self, entry: int, give: Give) -> None:
         for ticket, note in give.notes:
-            if (entry, ticket, "") in self._senders:
-                self._gathering.on_note(self._senders[entry, ticket, ""][0], note)
+            if (entry, ticket) in self._senders:
+                self._gathering.on_note(self._senders[entry, ticket][0], note)
         if give.stamp:
             self._asked[entry] = give
             self._take(entry, give)
@@ -48,7 +48,7 @@ class Giving:
         has_time, has_room = self._has_time(), intake.bytes < 2 * receipts.MOST_BYTES
         for (record, left_ms), about in zip(give.records, give.about, strict=False):
             ticket, settled, waited_ms, is_news = about
-            sender = self._sender((entry, ticket, record.node if is_notice(record) else ""))
+            sender = self._sender((entry, ticket))
             sender.settled, sender.checked_by = settled, give.checked_by
             sender.aliases[record.zone] = record.node
             old = intake.pending.get((record.zone, record.node))
@@ -81,7 +81,7 @@ class Giving:
 
     def _tell(self, key: _From, told: list[Receipt]) -> None:
         if (known := self._senders.get(key)) is not None:
-            aliases, (entry, ticket, _) = known[0].aliases, key
+            aliases, (entry, ticket) = known[0].aliases, key
             self._reply(entry).receipts += [(ticket, aliases[one.zone], one) for one in told]
 
     def _carry(self, entry: int, ticket: int, carry: Carry) -> None:

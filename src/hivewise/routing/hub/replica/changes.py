@@ -9,7 +9,6 @@ from functools import partial
 from math import inf
 from typing import Final
 
-from hivewise.model.notices import LONGEST_NOTICE_S
 from hivewise.routing import saved
 from hivewise.routing.hub.replica.recovery import Past
 from hivewise.routing.hub.storage.change_log import Log
@@ -20,7 +19,6 @@ from hivewise.routing.hub.storage.sliced_work import SLICE, Slices
 from hivewise.routing.hub.storage.table import Held, Table, cut_down, is_cut
 from hivewise.routing.interface import LONGEST_LEASE_S, Host
 from hivewise.routing.messages import Record
-from hivewise.routing.records import is_notice
 from hivewise.routing.saved import Packed
 
 SERVED_SHARE: Final = 0.95
@@ -135,8 +133,7 @@ class Filing:
         if self.seals.is_revoked(record, checked_by, has_figures):
             return None
         after_s, own_s = record.after_ms / 1000, self._past.deposit_s
-        longest_s = LONGEST_NOTICE_S if is_notice(record) else LONGEST_LEASE_S
-        excess_s = max(left_s - longest_s - min(after_s, longest_s), 0.0)
+        excess_s = max(left_s - LONGEST_LEASE_S - min(after_s, LONGEST_LEASE_S), 0.0)
         left_s -= excess_s
         lasts_s = left_s - after_s
         if lease_s is None:

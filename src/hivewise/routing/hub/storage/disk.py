@@ -60,9 +60,6 @@ def _without_figures(old: saved.Filed, later: saved.Packed | None) -> saved.File
     """What to leave of a row whose successor cannot be saved, if it has to change at all. It still
     outbids all that it replaced, so the disk has lost nothing that it confirmed.
     """
-    if later is not None and later.head.notice is not None:  # the row has another's end
-        head = replace(later.head, number=later.head.number - 1, notice=None)
-        later = replace(later, head=head)
     if later is not None and not (later.items or later.head.offers):
         return _with_record(old, replace(later, head=replace(later.head, after_ms=0)))
     if not old.items or (later is not None and old.items == later.items):

@@ -1,0 +1,36 @@
+# Notices at every box
+
+This supersedes where [notices](notices.md) live. What a reply says of them is unchanged.
+
+## The problem
+
+0.9.0 kept a road's notice as a record among the deposits of its zone. A deposit is safe to drop, since its phone sends it again. A notice is not, and yet every rule that drops, expires or blots deposits reached it.
+Independent testers found ten bugs, [3101](bugs/3101-closed-road-is-vouched-open-after-a-lease.md) to 3110, in which a closed road was answered as open or an open one as closed.
+The first entry had weighed "one set at every box" and turned it down, since receipts and dating would be new. That was the wrong guess: the machinery that it saved was what lost the notices.
+
+## The options
+
+Only the last was built. The others were ruled out by reasoning.
+
+| Way | Verdict |
+| --- | --- |
+| Let no table become whole by waiting until the last notice has ended | A stand-in labels for up to 30 days. It mends one bug of the ten. |
+| Treat a notice as figures, and drop those that a table cannot prove | `ca lost` then opens closed roads. |
+| **Every box keeps all of them, in a file of their own** | A stand-in, an heir and an exporting box have them already. Ends, splits and registers are worked out on reading, so nothing is ever rewritten. |
+
+## The rules
+
+- **The unit is a command,** with those of its roads that no later one has named. Merging is all that changes a box's book, so an old disk or a copy can only lack something.
+- **It is numbered once,** by when it began on the hubs' clock. A number ahead of that clock is outbid only at the start. A box with under two thirds tells nobody, so a command that fails there is gone.
+- **A receipt** is as for a deposit in each zone, and also needs the disks of two thirds of the boxes. Any quorum then has one of them. Among over 40 boxes half of the giver's neighbours stand for those, since asking two thirds of a city is work at every box.
+- **A box is level** once it has had all that its neighbours had, in this spell of quorum. Until then it withholds notices and labels. Where no box has any, it adds no label.
+- **Heartbeats carry a digest.** It is 0, and so left out, in a network that has had no notice and no `ca lost`. A box remembers the digests that it has covered, so one that is ahead pulls nothing from one that is behind.
+- **Buckets go by the command's number,** and not by road. By road, a command for 1,000 roads would touch nearly all 512 buckets, and every box would pull the whole book. The newest bucket is sent first, since it replaces whatever makes the older ones differ.
+- **The limit counts clearings and ended notices too,** since those are kept for 30 days.
+
+## What no rule can tell
+
+If every disk that had a clearing is lost, an old disk's closure looks just like the only copy of a true one. `ca lost` keeps what the boxes in reach have, where the operator can list it.
+A box that returns later clears its own earlier notices that the others lack, so the list does not change behind the operator's back. Clearing them, and not deleting them, keeps merging the only change.
+
+Wholeness is not proved for the book apart from the tables. That would need its own stuck state and its own `ca lost`. So if every box that had a notice is wiped or down, and the rest have a quorum for a whole lease, they vouch without it. That takes two thirds of the boxes.
