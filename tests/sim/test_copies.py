@@ -6,9 +6,11 @@ from itertools import cycle
 import pytest
 
 from hivewise.lab.sim.story import Story
+from hivewise.model.context import context_of
 from hivewise.routing.copies.messages import OF_COPIES, Appoint, Copy
 from hivewise.routing.greetings import Heartbeat
 from hivewise.routing.interface import LONGEST_LEASE_S
+from hivewise.routing.messages import Reply
 from hivewise.routing.params import ACTIVE_S, ENOUGH_HUBS, GRACE_S, LEASE_S, PRESENT_S
 from hivewise.routing.peer import Peer
 from hivewise.routing.saved import OWN
@@ -69,6 +71,17 @@ def served_by(asked, volunteer):
     found = [one for one in asked if one.path[1:2] == [volunteer] and one.node is not None]
     assert found
     return found
+
+
+def test_a_keeper_asks_a_large_live_expert_only_for_pages_of_what_it_lends(seed):
+    story, sizes = city(seed, 0), []
+    story.publish("expert", {context_of(road, n): 0.6 for road in (6, 7) for n in range(384)})
+    story.run(5)
+    story.on_sent = lambda _, __, one: isinstance(one, Reply) and sizes.append(len(one.items))
+    rush(story, 6)
+    assert 0 < max(sizes) < 64
+    sizes.clear()
+    assert {one.node for one in rush(story, 1)} == {"expert"} and not any(sizes)
 
 
 def disputed_city(seed, deposit_s):

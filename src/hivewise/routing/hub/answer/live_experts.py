@@ -82,6 +82,8 @@ class Live:
     def _send(self, offer: Offer, fetching: Fetching) -> bool:
         held, query, (segment, slot) = offer.held, fetching.starter, split(fetching.context)
         via = self._way(held, fetching.seats)
+        if held.has_no_way != (via is None) and (via is not None or not fetching.seats):
+            self._note_failure(held, held.failed_at, via is None)
         if via is None:
             if query is not None and fetching.link is None:
                 self._refer(query, offer)
@@ -217,9 +219,9 @@ class Live:
         for query in fetching.waiting:
             self.on_news(query)
 
-    def _note_failure(self, held: Held, at: float) -> None:
+    def _note_failure(self, held: Held, at: float, has_no_way: bool = False) -> None:
         if (table := self._tables.all.get(held.zone)) is not None:
-            table.note_failure(held, at)
+            table.note_failure(held, at, has_no_way)
 
     def _note_miss(self, node: str) -> None:
         missed = self._missed_at
@@ -232,9 +234,9 @@ class Live:
         return self._agenda.now < self._missed_at.get(node, -inf) + _DOUBTED_S
 
     def seems_lost(self, offer: Offer) -> bool:
-        """Whether it missed its last ask, or has lately missed one and is silent again."""
+        """Whether it is lost, or has lately missed an ask and is silent again."""
         is_awaited = offer in self.fetching or offer.held in self.fetching_all
-        return offer.is_lost or (is_awaited and self.missed_lately(offer.node))
+        return offer.held.is_lost or (is_awaited and self.missed_lately(offer.node))
 
     def _has_another_way(self, held: Held, fetching: Fetching) -> bool:
         """Whether it was only this hub's own link to a phone that failed."""

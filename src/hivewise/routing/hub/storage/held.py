@@ -68,6 +68,8 @@ class Held:
         self.size: i32 = 0
         self.failures: i32 = 0
         self.has_figures = self.is_cut = False
+        self.has_no_way = False
+        """Whether no link or home led to its device when that was last wanted."""
         self.is_as_read = row is not None
         """Whether it came from the disk, which so has all that is known of its days."""
         self.hold(packed, until, row)
@@ -100,6 +102,10 @@ class Held:
     @property
     def spot(self) -> int:
         return self.mark >> _HASH_BITS
+
+    @property
+    def is_lost(self) -> bool:
+        return self.has_no_way or self.failed_at > -inf
 
     @property
     def lacks_figures(self) -> bool:
@@ -192,11 +198,6 @@ class Offer:
         if self.digest != self.word.digest:
             return -inf
         return self.word.asked_at if self.digest else self.heard_at
-
-    @property
-    def is_lost(self) -> bool:
-        """Whether its device missed its last ask."""
-        return self.held.failed_at > -inf
 
     def hear(self, answer: Answer | None, digest: int, asked_at: float) -> None:
         """A device that gives no digest speaks only for this answer."""

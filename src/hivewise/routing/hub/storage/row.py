@@ -60,7 +60,7 @@ def shortlist(offers: list[Offer]) -> list[Offer]:
 
 def _with_and_without_lost(ranked: list[Offer]) -> list[list[Offer]]:
     """Experts that are lost are still tried, and count for labels. But they take nobody's place."""
-    others = [offer for offer in ranked if not offer.is_lost]
+    others = [offer for offer in ranked if not offer.held.is_lost]
     return [ranked] if len(others) == len(ranked) else [ranked, others]
 
 
