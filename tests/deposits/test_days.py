@@ -88,3 +88,18 @@ def test_a_question_about_a_date_that_the_keeper_knows_to_be_a_holiday_is_labell
         )
         town.run(1)
     assert [one.reason for one in outcomes] == [None, "catching_up"]
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_phone_whose_clock_is_put_right_takes_back_its_false_midnight(restarts):
+    town = Town(2)
+    town.devices["ann"].wall_ahead_s = 5 * 3600
+    night = Snapshot(0, {ROAD: figures(confidence=0.7)})
+    town.models["ann"].coming = [(host_of(town, "ann").wall() + 100, night)]
+    town.publish("ann", {ROAD: 0.8})
+    town.run(5)
+    town.devices["ann"].wall_ahead_s = 0
+    if restarts:
+        town.start("ann")
+    town.run(120)
+    assert town.ask("f0", ROAD).outcome.answer.estimate.confidence == 0.8

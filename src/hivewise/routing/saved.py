@@ -162,6 +162,8 @@ class Sent(Part, frozen=True):
     """In the row with no zone, while a probe is open: the digest of the map that it began on."""
     matters_until: float = 0.0
     """Of a withdrawal, by the hubs' clock: till then a keeper that missed it must be told."""
+    skew_s: int | None = None
+    """Of a deposit that names midnights: how far its wall clock was then ahead of the hubs'."""
 
 
 class ZoneRows:

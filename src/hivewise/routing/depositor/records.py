@@ -35,7 +35,7 @@ from hivewise.routing.depositor.send_queue import (
 from hivewise.routing.greetings import encode, in_ms
 from hivewise.routing.interface import Host
 from hivewise.routing.messages import LEVEL, Deposit, Item, Leased, Offered, Receipt, Record
-from hivewise.routing.params import GRACE_S, LAST_RESORT_S, SOONEST_S, TRUST_S
+from hivewise.routing.params import GRACE_S, LAST_RESORT_S, PRESENT_S, SOONEST_S, TRUST_S
 from hivewise.routing.records import LEAST_SHARE, LIVE_S, seal_of, size_of
 from hivewise.routing.revisions import revision_of
 from hivewise.routing.rpc.neighbours import Links
@@ -80,6 +80,8 @@ class Own:
         """For each recent record with the present answers: when it was sent, and the lease."""
         self.matters_until = -inf
         """Till then a keeper that missed the last change may serve what that replaced."""
+        self.skew_s: int | None = None
+        """As in its row. It names midnights by the wall clock, which may yet be put right."""
         self.safe_until = -inf
         """Till then the keepers have its offers, and would label for them two minutes later."""
 
@@ -120,6 +122,9 @@ class Depositing:
         """The records that have lately replaced answers, the earliest first, and when."""
         self._news_again: list[int] = []
         self._has_receipt = self._has_fewer = self._is_filing = self._has_compared = False
+        self._shown, self._awaited = set[int](), set[int]()
+        """The zones whose numbers an entry has shown, and those whose it has asked for."""
+        self._awaited_until, self._skew_s = -inf, inf
         known = [zone for zone in self._ledger.entries if zone in host.city.place_of]
         self._for_each(known, self._take_up)
         self._for_each([self._ledger.probe] * (self._ledger.probe >= 0), self._sweep)
@@ -129,7 +134,7 @@ class Depositing:
         """From the last run."""
         own, row = self._own(zone), self._ledger.entry(zone).row
         if row is not None and self._ledger.is_sound:
-            own.digest, own.dating = row.digest, row.dating
+            own.digest, own.dating, own.skew_s = row.digest, row.dating, row.skew_s
             if row.lease_s > max(self.longest_s, LIVE_S):  # it has turned live
                 self._ledger.owe(zone)
                 self._pacer.changed(own.turn, TAKES_BACK)
@@ -153,8 +158,12 @@ class Depositing:
             if not left:
                 jobs.popleft()
             action(one)
+        has_renewed = not self.longest_s
         room, self._is_filing = (0, self._is_filing) if jobs else (CONTEXTS_A_TURN, False)
         while self._unreviewed and room > 0:
+            if not has_renewed and self._is_new(next(reversed(self._unreviewed))):
+                has_renewed = True
+                self._renew_witness(held)
             zone, at = self._unreviewed.popitem()
             room -= self._review(self.zones[zone], at, held)
         self._ledger.write(partial(self._shelved, held))
@@ -163,6 +172,21 @@ class Depositing:
         if (jobs or self._unreviewed) and self._work_at <= self._agenda.now:
             self._work_at = self._agenda.now + SOONEST_S
             self._agenda.at(self._work_at, self._work_on)
+
+    def _is_new(self, zone: int) -> bool:
+        return bool(self.zones[zone].contexts) and self._ledger.entry(zone).row is None
+
+    def _witness(self) -> Own | None:
+        entries = self._ledger.entries
+        zones = [z for z, own in self.zones.items() if own.contexts and z in entries]
+        witness = min([zone for zone in zones if entries[zone].row], default=None)
+        return None if witness is None else self.zones[witness]
+
+    def _renew_witness(self, held: list[Turn]) -> None:
+        if (own := self._witness()) is not None and own.turn.zone not in self._ledger.owed:
+            self._void(own)
+            self._number(own, held)
+            self._pacer.want_within(own.turn, 0.0)
 
     def _work_on(self) -> None:
         self._work()
@@ -322,6 +346,11 @@ class Depositing:
                 self._for_each(self._ledger.entries, partial(self._recall, lease_s))
             self._terms = terms
             self._serve_needy()  # an old receipt is no use to those zones
+        skew_s = self._host.wall() - self._agenda.now - ahead_s
+        if abs(skew_s - self._skew_s) > AGREED_S:
+            self._skew_s = skew_s
+            self._for_each(self.zones, self._check_midnights)
+            self._work()
         self._compare_maps()
         if self._agenda.now > self.changed_at + GRACE_S:
             self._news = {}
@@ -343,6 +372,13 @@ class Depositing:
                 room -= BATCH_BYTES // 1000
         self._ledger.write(partial(self._shelved, held))
         return records
+
+    def _check_midnights(self, zone: int) -> None:
+        own = self.zones.get(zone)
+        if own and own.skew_s is not None and abs(own.skew_s - self._skew_s) > GRACE_S:
+            own.skew_s = None
+            self._pacer.changed(own.turn, REPLACES)
+            self.unsettled.add(zone)
 
     def _tell_again(self, zone: int, records: list[Leased]) -> int:
         """Returns the size of what it adds."""
@@ -402,6 +438,7 @@ class Depositing:
                 for at, later in self._coming(own)
                 if 0 < at - host.wall() < lasts_s
             ]
+            own.skew_s = round(self._skew_s) if self._coming(own) else None
             record = replace(record, day=day, calendar=calendar, outdated=host.outdated())
             record = replace(record, items=_items(host.model, own), coming=coming)
         elif own.contexts:
@@ -512,7 +549,7 @@ class Depositing:
         """`with_most` is whether their giver hears two thirds of the hubs."""
         for receipt in receipts:
             own = self.zones.get(receipt.zone)
-            if receipt.number == _LOWEST and receipt.highest:
+            if receipt.number == _LOWEST and (receipt.highest or receipt.safe):
                 self.on_held(receipt.zone, receipt.highest)
             if own is None or receipt.number not in own.tries:
                 continue
@@ -544,19 +581,28 @@ class Depositing:
 
     def on_held(self, zone: int, number: int) -> None:
         """A keeper's. It shows a phone that has nothing to send that a copy of it has run."""
-        own, entry, self._has_compared = self.zones.get(zone), self._ledger.entries.get(zone), True
+        own, entry = self.zones.get(zone), self._ledger.entries.get(zone)
+        self._awaited.discard(zone)
+        if not self._has_compared:
+            self._shown.add(zone)
         if own and entry and entry.is_tentative and entry.number < number < _HIGHEST:
             self._outbid(own.turn, number)
 
     def ask_held(self) -> Deposit | None:
-        """For an entry that has shown none: a record that any outbids, so keepers say theirs."""
-        if self._has_compared or self._jobs or self.unsettled:
+        """Once in a run: records that any outbids, so that keepers say their numbers.
+
+        It asks about its witness, and about its best zone if its entry has shown no number.
+        """
+        if self._has_compared or self._jobs or self._unreviewed:
             return None
-        self._has_compared = True
-        for zone in self.best_known():
-            if self._ledger.entry(zone).is_tentative:
-                return Deposit(LEVEL, [(replace(self._empty(zone, _LOWEST), blind=True), 0)])
-        return None
+        self._has_compared, witness = True, self._witness()
+        zones = [] if self._shown else self.best_known()[:1]
+        zones += [] if witness is None else [witness.turn.zone]
+        asked = {zone for zone in zones if self._ledger.entry(zone).is_tentative}
+        self._awaited = asked - self._shown - self.unsettled  # whose own records will show it
+        self._awaited_until = self._agenda.now + PRESENT_S
+        records = [(replace(self._empty(z, _LOWEST), blind=True), 0) for z in sorted(self._awaited)]
+        return Deposit(LEVEL, records) if records else None
 
     def _outbid(self, turn: Turn, highest: int) -> None:
         entry = self._ledger.entry(turn.zone)
@@ -589,7 +635,9 @@ class Depositing:
         stands = lease_s > 0 and all(later_s == lease_s for _, later_s in own.tries.values())
         at = sent_at + self._ahead_s if stands else 0.0
         until = 0.0 if own.contexts else max(own.matters_until + self._ahead_s, 0.0)
-        self._ledger.note_receipt(zone, own.digest, own.dating, turn.sent_at, lasts_s, at, until)
+        self._ledger.note_receipt(
+            zone, own.digest, own.dating, turn.sent_at, lasts_s, at, until, own.skew_s
+        )
         if zone not in self._unreviewed:
             self.unsettled.discard(zone)
             self._forget_if_empty(zone)
@@ -659,6 +707,8 @@ class Depositing:
         now, lease_s = self._agenda.now, self._terms[0] if self._terms else 0.0
         turns = [own.turn for own in self.zones.values() if own.contexts]
         if self.due_at <= now or self.unsettled or not all(turn.safe for turn in turns):
+            return 0.0
+        if self._awaited and now < self._awaited_until:  # the reply may show a rollback
             return 0.0
         oldest = min([inf] + [turn.sent_at for turn in turns])
         return max(oldest + _ALL_DUE * lease_s - now, 0.0) if lease_s else inf
