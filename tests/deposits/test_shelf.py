@@ -302,6 +302,17 @@ def test_the_key_of_a_phones_deleted_row_leaves_the_file(path):
     assert loaded(path)[1] == {b"o-work": b"sent"}
 
 
+async def test_it_does_so_when_the_phone_stops_before_a_sort_is_due(path):
+    shelf, key = shelving.DiskShelf(path, nullcontext()), b"o where she drove"
+    await shelf.open()
+    for row in b"a row", None:
+        shelf.write({key: row}, lambda: None)
+        await shelf.flush_own()
+        assert loaded(path)[1].get(key) == row
+    await shelf.close()
+    assert key not in path.read_bytes()
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_writes_go_on_between_the_steps_of_a_sort_and_a_kill_in_any_loses_none(
     path, monkeypatch, seed

@@ -183,3 +183,13 @@ async def test_a_launch_tries_tcp_at_once_where_udp_was_blocked(town, monkeypatc
         async with embed(config, http=False) as phone:
             assert (await answered(phone)).node == "box"
         monkeypatch.setattr(fallback, "BLOCKED_S", 1000)
+
+
+@pytest.mark.long
+async def test_calls_to_dead_boxes_are_no_silence_while_its_own_answers(town, box, monkeypatch):
+    monkeypatch.setattr(peering, "SILENT_S", 1e-9)
+    node, phone = await town.start("phone", seeds=(box[0].peer,))
+    await answered(phone)
+    for _ in range(2):
+        node.device.peering.wire.knock((OWN_HOST, free_port()))
+    assert not [text for text in node.device.status().warnings if "no hub has" in text]

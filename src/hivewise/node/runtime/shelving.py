@@ -105,8 +105,7 @@ class DiskShelf(Shelf):
 
     async def close(self) -> None:
         """What the disk still refuses is lost, as in a crash. The router is told no more."""
-        if self.has_others:
-            self._start_writer()  # to sort the file
+        self._start_writer()  # to sort the file, since only that takes out a deleted key
         self._closed.set()
         self._hurry.set()
         if self._writer is not None:
@@ -172,6 +171,11 @@ class DiskShelf(Shelf):
             self._renew_patience()
         self._start_writer()
 
+    async def flush_own(self) -> None:
+        """Until the ledger's rows are saved, or the disk has refused them."""
+        while any(is_own for _, is_own in self._waiting):
+            await asyncio.sleep(0.005)
+
     def warnings(self) -> list[str]:
         return [f"{self._failure}; will try again"] if self._failure else []
 
@@ -208,8 +212,7 @@ class DiskShelf(Shelf):
     def _tidy_later(self) -> None:
         if self._timer is not None:
             self._timer.cancel()
-        has_work = self.has_others or self._file.is_sorting
-        if self.is_open and has_work and (wait_s := self._file.sort_in_s) < inf:
+        if self.is_open and (wait_s := self._file.sort_in_s) < inf:
             self._timer = asyncio.get_running_loop().call_later(wait_s, self._start_writer)
 
     async def _write_waiting(self) -> None:
