@@ -29,6 +29,17 @@ The round trip is the time until its own bit comes back in an epoch, which costs
 | Go by the links' own round trips | It mended 25066 and a story of 4 boxes. With 8 or more and no traffic the links measured nothing, and among 20 boxes 40 of 40 labels were missing. |
 | A flag in each heartbeat | It adds a byte to every heartbeat of a sound network. |
 
+A later trial timed one restarted phone's erase, among four simulated boxes. These are the seconds to its receipt:
+
+| Round trip | As shipped | `DIAL_TIMEOUT_S` of 8 | That, and no brief dial with news and no link |
+| ---: | ---: | ---: | ---: |
+| 2.2 s | 10 | 10 | 7 |
+| 3 s | None in 60 | 13 | 9.5 |
+| 4 s | None in 60 | 17 | 12.5 |
+
+So a longer dial does let such a phone in, but a dial, a view and a deposit are three round trips, which use up the grace. Schedules 25066 and 25077 were still late with both changes.
+They are not shipped: the same limit says how long every hub keeps each unfinished handshake, and that was not measured under a crowd. A longer limit for a phone's resumptions alone is the next thing to try.
+
 [Bug 1920](1920-other-delays-that-keep-a-phone-out.md) has the delays for which a label is still missing.
 
 **Test.** `test_every_asker_labels_for_a_phone_that_a_slow_box_cannot_let_in` in `tests/sim/test_sick_boxes.py`. The late receipts are those three schedules, in `tests/known/schedules.toml`.

@@ -19,6 +19,11 @@ If the forgotten run sent records only in zones that the image has no row for, n
 as the independent test of these fixes showed. So that erase now sends a [blind withdrawal](../ledger.md) to every zone of the map, once in a run. A suspended phone joins for it.
 It is left out in a phone's first run, and once the phone has run for a lease. The zones' rows carry it over a restart.
 
+Since 0.9.0 a start finds that past too. Each zone's first row also renews the phone's lowest zone, its *witness*, and each start asks the keepers for the number there.
+The first new zone after any image renews a zone that the image has, or else that zone was withdrawn, and has a higher number anyway. `sync` waits a moment for the reply.
+It needs no fixed zone, so no new keeper learns of the phone. It costs one more record when a rider's answers reach a new zone, and a question of about 50 bytes at each start.
+The witness's keepers see a renewal out of turn then, but not why.
+
 **Cost.** An erase of everything sends about 50 bytes for each zone, and needs a receipt from each. Offline it has a `shared_until`, even on a phone that recalls no deposit.
 Where some box is away, keepers store those withdrawals for a lease. A phone also stops sharing after a rollback that undid no erase, or after it ran on a dead disk, since a number does not say what changed.
 
@@ -31,7 +36,7 @@ erases that follow a start. A step that falls evenly over a lease needs so much 
 **What is left.** No design can tell once the forgotten record has lapsed, which is within a lease: the phone and every box are then as if
 it had been switched off. Nor can it while the phone is offline, but it then serves nobody. A box stops sharing when a fellow shows that its disk has taken more writes than it knows of, which took under 3 s in `tests/deposits/test_lost_disks.py`.
 It shares for good if no fellow that met the later disk is in reach.
-A narrower erase, a private area, `share=False` and a suspension still miss the zones that only the forgotten run knew, and so does any erase for a zone that is not yet on the phone's map.
+An image from before the phone's first receipt has no witness. After that one, a narrower erase, a private area, `share=False` and a suspension still miss the zones that only the forgotten run knew. So does any erase for a zone that is not yet on the phone's map.
 Riders give those controls daily, and a sweep at each would leave up to 160,000 withdrawals on a map of 20,000 zones.
 The step also misses an erase within 4 s of the image, two starts whose times since the image differ by under 0.4%, and half of the cases in which the image's row had no receipt.
 
@@ -43,7 +48,7 @@ The step also misses an erase within 4 s of the image, two starts whose times si
 | 2,025 | 104 bytes, 0.2 s | 175,000 bytes, 1.1 s |
 
 That would be 1.7 MB on a map of 20,000 zones, in each run of each phone that gives any control. Each such receipt would also wait for every zone's keepers. It is not shipped, since only a phone whose image was rolled back gains by it.
-A cheaper design was not built: each deposit in a new zone also sends a record to one fixed zone, where the next start would meet it. That zone's keepers would see when the rider's journeys reach new places.
+The witness took its place.
 
 **Why a phone cannot do better after a lease.** Take two pasts from one image. In the first the phone is switched off. In the second it runs, erases a road, gets its receipt, and has the image put back.
 In both it starts more than a lease later. Its disk and clock are then the same in both. So are the keepers: promise 3 has them delete withdrawn and lapsed figures, and store no phone's name, and the last record lapsed within the lease.
@@ -66,6 +71,9 @@ Nothing covered the time before a fellow tells it. A box now waits up to 2 s for
 Promise 3 forbids figures and names, but not an alias's number, so the first row of that table is allowed, and would catch most cases. One case is beyond every design: an erase made offline,
 with the image put back before any packet is sent. The misses of the step, and the zones of the forgotten run, have no proof. So the bug rightly stays among the known issues.
 
-The cases with no witness at all are now [limit 2081](2081-a-rollback-with-no-witness.md).
+**A longer memory at the keepers** is still not built. With a witness it would need only one number for each phone. But a table becomes whole by waiting out the longest record, and a box takes none for longer than a lease.
+So that number needs a store of its own, with its own handover and repair.
+
+The cases that no keeper has seen are now [limit 2081](2081-a-rollback-with-no-witness.md).
 
 **Test.** `tests/deposits/test_rolled_back_images.py`, on simulated and real nodes. What is left has expected failures there and in `tests/store/test_known_limits.py`.

@@ -5,10 +5,12 @@ from random import Random
 import pytest
 
 from hivewise.lab.sim.story import Story
+from hivewise.model.context import context_of, zone_for
 from hivewise.routing.messages import Deposit
 from hivewise.routing.params import GRACE_S
 from hivewise.routing.records import size_of
 from tests.deposits.town import ROAD, Town
+from tests.known.issues import should, unless_spared
 
 WIDE = [Story.context(road, hour) for road in range(20, 250) for hour in range(6, 12)]
 
@@ -57,3 +59,17 @@ def test_runs_that_are_too_short_for_it_each_keep_their_receipts(ending):
         town.run(0.5)
         town.start(ann)
     assert {town.ask("f0", context).node for context in WIDE[::6]} == {ann}
+
+
+@unless_spared("3340, an erase sends all that is left of its zone's record")
+def test_an_erase_does_not_wait_for_the_rest_of_its_zone(struck):
+    town = Town(3, links="none")
+    zones = town.network.city.zone_of
+    roads = [road for road in zones if zones[road] == zone_for(zones, ROAD)]
+    slots = range(96 if struck else 1)
+    town.publish("ann", {context_of(road, slot): 0.8 for road in roads for slot in slots})
+    town.until_receipt("ann")
+    town.narrow("ann", 16)
+    town.publish("ann", {ROAD: 0})
+    town.run(GRACE_S)
+    should(town.ask("f0", ROAD).node == "bob", "its erased answer is still served")
