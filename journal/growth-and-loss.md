@@ -15,7 +15,7 @@ The test draws 1 to 6 boxes, and lists 1 to 4 more some seconds before they star
 
 The first rule keeps the handover in sight, so former keepers must hold their tables until the list is settled too. It is still needed beside the second: when two boxes become four and one never starts, three tables of four have none to spare.
 The second is needed because old boxes can settle a list alone. It gives a late box the trust that it had on its first day, and that it had in a handover at any age.
-`Pasts` holds with such boxes for a zone that moves twice while disks are wiped, in 968,840 states. That size takes 216 s, so it was run once and is not in the list.
+`Pasts` holds with such boxes for a zone that moves twice while disks are wiped, in 1,260,925 states. That size takes 338 s, so it was run once and is not in the list.
 
 To keep `first` through the service's renewal was not built. It would mend the guide's case, and not a box that is started on its second day.
 
@@ -28,4 +28,13 @@ To give a zone up cannot be made harmless, since a lost disk may have held an er
 | Name every stuck zone | Mends the tester's case. Taken. |
 | Also leave out a zone that unheard boxes could make whole | Taken. With three of six boxes wiped and a fourth off, all zones were stuck, and the first option alone named sound ones. |
 | A sound table waits for its absent fellows, whatever the word | Not built. A box confirms no change in any zone until it has come through a loss, so one dead box would stop all receipts. |
-| Ranges of zones | Not built. Older nodes read a loss with no zones as one of every zone. A city of 3,600 zones adds at most 32 kB to the list. |
+| Every zone by its id | Built first, and replaced. At 9 bytes a zone, a loss of about 200 made the list too long for phones to carry, for good. |
+| Runs of zones that follow each other on the map | Taken. 801 zones in three runs add under 100 bytes. A box of 0.9.0 reads only the first of each run. |
+
+## The checks
+
+Every schedule now ends with a look at the boxes' tables. A zone must be whole unless half of its keepers' disks are gone, by some list, and no such zone may have been given up.
+Where the last calm outlasts the 130 s of labels, no answer in its last 15 s may have one. That reads the run's end and changes no packet, so every earlier seed plays as before.
+
+60 new schedules, from 26000, have lists that come up to 50 s before their boxes, or lost disks and a `ca lost` that arrives in a power cut. They take 8 to 10 s each, uncompiled, and all pass.
+With the rules of 0.9.0 put back, 3 of the first 20 end with stuck zones and labels, and 3 give up sound zones.

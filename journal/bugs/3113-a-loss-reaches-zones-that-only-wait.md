@@ -11,7 +11,7 @@ A zone also counted as stuck while a keeper that had its disk was merely switche
 
 **Fix.** [A loss names its zones](../growth-and-loss.md). A box reports all of them, and `--all` means those. It leaves out any zone that the boxes which it does not hear could still make whole.
 
-**Cost.** Up to 9 bytes on the list for each lost zone, until a later loss names it again. `--all` needs `--fleet`, and the 30 s that a zone takes to count as stuck. A dead box must be retired first, as the guide always said, if its disk could have saved the zone.
+**Cost.** Up to 18 bytes on the list for each run of lost zones, until a later loss covers it. `--all` needs `--fleet`, and the 30 s that a zone takes to count as stuck. A dead box must be retired first, as the guide always said, if its disk could have saved the zone.
 
 **What is left.** A loss of every zone that 0.9.0 signed acts as it did. And a zone that was rightly named, and became whole after all, is still given up if the word finds it waiting in a later outage.
 

@@ -13,13 +13,16 @@ from hivewise import Client, Unavailable
 from hivewise.api.fleet import Box, Fleet
 from hivewise.lab.cluster.cluster import Cluster
 from hivewise.lab.cluster.options import Options
+from hivewise.lab.sim.story import grid_city
 from hivewise.links.authority import Authority
 from hivewise.model.citymap import LINE
+from hivewise.node.fleet.messages import Report
+from hivewise.node.fleet.survey import _describe
 from hivewise.pki.certs import Credentials
-from hivewise.pki.hublist import IN_USE_S
+from hivewise.pki.hublist import IN_USE_S, Contents, HubList
 from hivewise.pki.identity import key_mark
 from hivewise.pki.revocations import KnownRevocations
-from hivewise.routing.ring import Seating
+from hivewise.routing.ring import FIRST_LISTED, Seating, seating_of
 from tests.client.town import eventually
 from tests.cluster.launch import hivewise, small_world
 from tests.secure.harness import ca
@@ -94,6 +97,29 @@ def test_lost_takes_its_zones_and_disks_from_the_fleet(tmp_path, monkeypatch, en
     for words in "", "--all":
         assert "500 zones" in ca(f"lost ca --fleet fleet.json {words}")
         assert latest() == (tuple(range(500)), (1,))
+
+
+def test_a_loss_of_half_a_city_keeps_the_list_short_and_names_no_other_zone(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (authority := Authority.create(Path("ca"))).list_hubs(["a"])
+    city, before = grid_city(80), len(authority.hubs().signed)
+    stuck = [*city.zones[:500], city.zones[700], *city.zones[-300:]]
+    report = Report(FIRST_LISTED, "1", 0, 0, False, 0, {}, 5, len(stuck), stuck=stuck)
+    fleet = _describe("a", seating_of(authority.hubs()), {}, 0, [report], city)
+    Path("fleet.json").write_bytes(msgspec.json.encode(fleet))
+    ca("lost ca --fleet fleet.json")
+    first = authority.hubs()
+    assert [zone for zone in city.zones if first.loss_in(zone)[0]] == stuck
+    assert len(first.signed) < before + 100
+    ca(f"lost ca {stuck[3]} {stuck[500]} --epoch 6")
+    latest = [authority.hubs().loss_in(zone) for zone in stuck[2:5]]
+    assert latest == [(first.number, {5}), (authority.hubs().number, {6}), (first.number, {5})]
+
+
+def test_a_loss_that_0_9_0_signed_names_the_same_zones():
+    losses = [[3, [], [1]], [5, [7, 9], [2]]]
+    hubs = HubList(msgspec.convert([5, 0, [], False, losses], Contents))
+    assert [hubs.loss_in(zone)[0] for zone in (6, 7, 8, 9, 10)] == [3, 5, 3, 5, 3]
 
 
 def test_a_retired_box_keeps_its_seat_until_the_fleet_shows_its_list_settled(tmp_path, monkeypatch):

@@ -47,3 +47,5 @@ class Fleet(msgspec.Struct, frozen=True):
     list_number: int = 0
     settled_list: int = 0
     """The latest list that two thirds of the boxes before it are known to have heard of."""
+    stuck_runs: list[tuple[int, int]] = []
+    """The boxes' stuck zones, as the first and the last of each run of them on the map."""

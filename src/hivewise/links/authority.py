@@ -33,7 +33,7 @@ from hivewise.pki.delegation import (
 )
 from hivewise.pki.disk import make_folder, sync_folder, write_new, write_over
 from hivewise.pki.edition import EDITION_FILE
-from hivewise.pki.hublist import HubList
+from hivewise.pki.hublist import HubList, Run
 from hivewise.pki.identity import (
     AUTHORITY_FILE,
     BACKDATE_S,
@@ -432,7 +432,7 @@ class Authority:
         with self._open() as ledger:
             Seating(ledger).place(dict.fromkeys(names, sector))
 
-    def declare_lost(self, *zones: int, epochs: Sequence[int]) -> None:
+    def declare_lost(self, *zones: int | Run, epochs: Sequence[int]) -> None:
         """Give up the deposits that these zones' keepers lack, so that their labels end. With no
         zone it is said of all. Only the disks with these `epochs` begin the zones again."""
         with self._open() as ledger:

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from itertools import groupby
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
@@ -67,7 +68,15 @@ def _describe(
         if 2 * len(down) > len(keepers):
             short.append(ShortZone(zone, len(keepers), down))
     settled = max([0, *[report.settled for report in reports]])
-    return Fleet(own, boxes, short, dict(phones.most_common()), retiring, seating.number, settled)
+    stuck = _runs_of({zone for report in reports for zone in report.stuck}, city)
+    versions = dict(phones.most_common())
+    return Fleet(own, boxes, short, versions, retiring, seating.number, settled, stuck)
+
+
+def _runs_of(zones: set[int], city: CityMap) -> list[tuple[int, int]]:
+    every = sorted({*zones, *city.zones})
+    runs = [list(run) for is_in, run in groupby(every, zones.__contains__) if is_in]
+    return [(run[0], run[-1]) for run in runs]
 
 
 def _with_report(box: Box, told: Report) -> Box:

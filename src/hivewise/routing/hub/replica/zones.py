@@ -424,8 +424,9 @@ class Tables:
         if cause == "break" and hearing.spell.began_at <= self._started_at + GRACE_S:
             cause = "started"
         elif cause == "no_quorum":
-            seats = [*islice(seats_in(members.missing), _MOST_SEEN)]
-            unseen = members.missing.bit_count() - len(seats)
+            missing = members.missing | self._retired_and_gone()
+            seats = [*islice(seats_in(missing), _MOST_SEEN)]
+            unseen = missing.bit_count() - len(seats)
         elif cause == "not_whole":
             fellows = {seat for zone in zones for seat in self._keepers.of(zone)} - {members.seat}
             seats = [seat for seat in fellows if not members.is_present(seat)] or [*fellows]
@@ -441,6 +442,12 @@ class Tables:
         more = f" and {unnamed} more" if unnamed > 0 else ""
         named = f" ({how} {', '.join(names[:_MOST_NAMED])}{more})" if names else ""
         return cause, CAUSES[cause] + named
+
+    def _retired_and_gone(self) -> int:
+        """Those that are on some list which still counts for a quorum."""
+        seating = self._members.seating
+        counted = reduce(or_, self._hearing.lists.held(seating), 0)
+        return counted & ~seating.listed & ~self._members.present
 
     def is_empty(self) -> bool:
         return not (self.all or self._disk.unread) and (self.is_loaded or not self._disk.is_dated)
@@ -494,6 +501,16 @@ class Tables:
                 "list. Start them, or if they are off for good run `hivewise ca retire CA "
                 f"--switched-off {' '.join(gone)}`"
             )
+        elif has_a_third(present, [seating.listed]) and (awaited := self._retired_and_gone()):
+            held = self._hearing.lists.held(seating)
+            if not has_a_third(present, held) and has_a_third(present | awaited, held):
+                names = " ".join([seating.holders[seat] for seat in seats_in(awaited)])
+                found.append(
+                    f"all answers are labelled, since some phones may know only the retired hubs "
+                    f"{names}. Once every phone has been online since the change, run `hivewise ca "
+                    "publish CA --phones-know`. If those hubs are off for good, `hivewise ca "
+                    "retire CA --switched-off` with their names ends it too"
+                )
         if self._members.seat in seating.retired:
             found.append("this box is retired, but is still handing over deposits. Keep it running")
         return found
