@@ -22,6 +22,7 @@ from pathlib import Path
 from typing import Final, NamedTuple
 
 from hivewise.lab.sim.city import City
+from hivewise.lab.sim.growing import with_growth
 from hivewise.lab.sim.schedules import Schedule
 from hivewise.lab.sim.sickly import LEAST_BOXES, with_sickness
 from hivewise.lab.sim.sleepy import with_sleep
@@ -124,10 +125,10 @@ def surprises(games: list[Game], options: str, listed: Path = EXPECTED) -> list[
     return found
 
 
-def _with_enough_boxes(schedule: Schedule) -> Schedule:
+def _with_enough_boxes(schedule: Schedule, least: int = LEAST_BOXES) -> Schedule:
     added = sum(len(fault.names) for fault in schedule.faults if fault.kind == "add")
-    is_enough = schedule.boxes - added >= LEAST_BOXES
-    return schedule if is_enough else Schedule.draw(schedule.seed, LEAST_BOXES + 1)
+    is_enough = schedule.boxes - added >= least
+    return schedule if is_enough else Schedule.draw(schedule.seed, least + 1)
 
 
 def main() -> int:
@@ -140,6 +141,7 @@ def main() -> int:
     parser.add_argument("--deposit-s", type=int, help="the lease. With 0, all are asked live")
     parser.add_argument("--sleep", action="store_true", help="add what tests deposits")
     parser.add_argument("--sick", action="store_true", help="add a box that is not quite dead")
+    parser.add_argument("--growth", action="store_true", help="add early lists, or `ca lost`")
     parser.add_argument("--routes", action="store_true", help="riders ask in routes")
     parser.add_argument("--skip", type=int, nargs="+", default=[], help="faults to leave out")
     parser.add_argument("--shrink", action="store_true", help="find the faults that matter")
@@ -158,6 +160,9 @@ def main() -> int:
     if args.sick:
         schedules = [with_sickness(_with_enough_boxes(schedule)) for schedule in schedules]
         options += " --sick"
+    if args.growth:
+        schedules = [with_growth(_with_enough_boxes(schedule, 1)) for schedule in schedules]
+        options += " --growth"
     schedules = [replace(schedule, skipped=frozenset(args.skip)) for schedule in schedules]
     options += f" --boxes {args.boxes}" * (args.boxes is not None)
     if args.sleep:

@@ -12,6 +12,7 @@ SCHEDULES: Final = [
     (23000, 200, "--most-boxes 40 --sleep --routes"),
     (24000, 400, "--most-boxes 40 --deposit-s 0"),
     (25000, 80, "--most-boxes 12 --sick"),
+    (26000, 60, "--most-boxes 8 --growth"),
 ]
 """Each range's first seed, count and options. None may break a promise, unless
 tests/known/schedules.toml lists it under an open bug."""

@@ -4,14 +4,20 @@ python -m tests.deposits.test_growth_and_loss FIRST COUNT     plays more of them
 """
 
 import sys
-from dataclasses import replace
 from functools import partial
 from random import Random
 
 import pytest
 
 from hivewise.lab.sim.story import Story
-from tests.deposits.operator import give_up_lost_zones, listed_keepers, sign, tables_of, zone_of
+from tests.deposits.operator import (
+    LABELS_S,
+    give_up_lost_zones,
+    listed_keepers,
+    sign,
+    tables_of,
+    zone_of,
+)
 from tests.deposits.town import Town
 
 pytestmark = pytest.mark.long
@@ -36,7 +42,7 @@ def start_late(town, box, enrolled_in):
     """So long after its enrolment that it cannot be sure of being new."""
     device = town.add_box(box, seeds=town.all_boxes[:3], start=False)
     town.all_boxes.append(box)
-    device.settings, device.starts = replace(device.settings, fresh_from=enrolled_in), 1
+    device.listed_in = enrolled_in
     town.start(box)
 
 
@@ -96,6 +102,23 @@ def test_a_loss_changes_no_zone_that_has_most_of_its_disks(seed):
         town.run(20)
     assert [box for box in town.all_boxes if tables_of(town, box).unsure] == []
     assert answered(town) >= sound
+
+
+@pytest.mark.parametrize("before", ["boxes", "relays"])
+def test_boxes_name_the_retired_hubs_that_they_wait_for_and_a_step_that_ends_it(before):
+    town = Town(2 * (before == "boxes"))
+    old = list(town.network.authority.current.seat_of)
+    town.all_boxes = new = [town.add_box("new0").name, town.add_box("new1").name]
+    town.run(10)
+    for hub in old:
+        town.retire(hub, via="new0")
+    town.run(30)
+    status = town.status("new0")
+    assert old[0] in status.doubts["no_quorum"]
+    assert old[-1] in status.warnings[0] and "--phones-know" in status.warnings[0]
+    sign(town, "new0", lambda contents, number: contents.closing(number - 1).adding([], number))
+    town.run(LABELS_S)
+    assert not any(town.status(box).doubts or town.status(box).warnings for box in new)
 
 
 if __name__ == "__main__":

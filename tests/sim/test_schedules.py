@@ -6,10 +6,13 @@ import pytest
 
 from hivewise.lab.check import check_run
 from hivewise.lab.sim.faults import IN_PLOTS, WEIGHTS, Fault, brief
+from hivewise.lab.sim.growing import with_growth
 from hivewise.lab.sim.lateness import STALLED
 from hivewise.lab.sim.schedules import Schedule
 from hivewise.lab.world import Device
+from hivewise.routing.hub.replica.zones import Tables
 from hivewise.routing.peer import Peer
+from hivewise.routing.rule import Standing
 from tests.sim.town import both_ways
 
 
@@ -240,3 +243,23 @@ def test_a_restored_phone_forgets_only_the_boxes_that_came_after_its_backup(save
         Fault("old_disk", 30, 1, ("p",)),
     ]
     assert [event[:2] for event in Schedule(0, devices, faults).forgotten_ways()] == ways
+
+
+def stuck_tables(monkeypatch):
+    monkeypatch.setattr(Standing, "inherit", lambda *given: None)
+
+
+def hasty_losses(monkeypatch):
+    monkeypatch.setattr(Tables, "lost", Tables.stuck)
+
+
+@pytest.mark.long
+@pytest.mark.source
+@pytest.mark.parametrize(
+    ("plant", "seed", "kinds"),
+    [(stuck_tables, 26006, {"stuck", "still_labelled"}), (hasty_losses, 26005, {"given_up"})],
+)
+def test_the_schedules_catch_zones_that_do_not_come_back(plant, seed, kinds, monkeypatch, tmp_path):
+    plant(monkeypatch)
+    schedule = with_growth(Schedule.draw(seed))
+    assert {line.partition(":")[0] for line in schedule.judge(schedule.play(tmp_path))} >= kinds

@@ -39,6 +39,13 @@ class Authority:
     def retire(self, name: str, switched_off: bool = False) -> None:
         self._issue(self.current.contents.retiring(name, self.current.number + 1, switched_off))
 
+    def declare_lost(self, zones: Iterable[int], epochs: Iterable[int]) -> None:
+        self._issue(self.current.contents.losing(zones, self.current.number + 1, epochs))
+
+    @property
+    def issued(self) -> list[HubList]:
+        return list(self._issued.values())
+
     def _issue(self, contents: Contents) -> None:
         contents = contents.placing(self.sectors, contents.number)
         signed = msgpack.encode(contents) + _SIGNATURE

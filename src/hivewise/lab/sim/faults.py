@@ -48,6 +48,11 @@ IN_PLOTS: Final = (
     "edition",  # these take a new edition, and at the end of the fault all that can be hubs do
     "surge",  # these ask far more than the boxes can serve
 )
+OF_OPERATORS: Final = (
+    "list",  # these boxes get their seats, and are added later
+    "give_up",  # `ca lost` is run, and this box is handed the word at the end of the fault
+)
+"""Only schedules with growth have them."""
 _INSTANTS: Final[tuple[Action, ...]] = "erase", "save", "set_clock"
 """Events that stop nothing. Only schedules with sleep have them, and `old_disk`."""
 _EVENTS: Final[dict[str, tuple[Action | None, Action | None]]] = {
@@ -144,6 +149,9 @@ class Fault:
     def inject(self, city: City, usual: Conditions | None) -> None:
         """Schedule the part of this fault that is not among the world's events."""
         network = city.network
+        if self.kind == "list":
+            boxes, via = [city.devices[name] for name in self.names], city.devices[self.others[0]]
+            city.at(self.at_s, partial(network.list_early, boxes, via))
         for device in [city.devices[name] for name in self.names]:
             if self.kind == "burst":
                 burst = Conditions(loss=0.6, duplication=0.3, reordering=0.3, straggle_s=1.0)
@@ -160,6 +168,9 @@ class Fault:
             elif self.kind in ("retire", "switch_off"):
                 via, off = city.devices[self.others[0]], self.kind == "switch_off"
                 city.at(self.end_s if off else self.at_s, partial(network.retire, device, via, off))
+            elif self.kind == "give_up":
+                city.at(self.at_s, network.give_up)
+                city.at(self.end_s, partial(network.hand_list, device))
             elif self.kind == "clock_step":
                 city.at(self.at_s, partial(network.step_clock, device, self.for_s))
             elif self.kind == "starve":

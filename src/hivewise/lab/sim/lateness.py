@@ -39,11 +39,13 @@ def _changes_of_list(run: Run, faults: Sequence[Fault]) -> Iterator[tuple[float,
     one. Till then the boxes that have not heard may be vouching by the old list.
     """
     boxes = {name for name, is_fog in zip(run.names, run.is_fog, strict=True) if is_fog}
+    early = {name for f in faults if f.kind == "list" for name in f.names}
+    kinds = {"list": "add", "add": "add", "retire": "retire", "switch_off": "switch_off"}
     changes = sorted(
-        (f.end_s if f.kind == "switch_off" else f.at_s, f.kind, name, (*f.others, name)[0])
+        (f.end_s if f.kind == "switch_off" else f.at_s, kinds[f.kind], name, (*f.others, name)[0])
         for f in faults
         for name in boxes.intersection(f.names)
-        if f.kind in ("add", "retire", "switch_off")
+        if f.kind in kinds and not (f.kind == "add" and name in early)
     )
     lists = [boxes - {name for _, kind, name, _ in changes if kind == "add"}]
     began_s = inf

@@ -11,6 +11,8 @@ from pathlib import Path
 from random import Random
 from typing import Final, NamedTuple
 
+import msgspec
+
 from hivewise.lab.check import check_run
 from hivewise.lab.check.breaches import LABEL, PERIOD, UNPOOLED, Breaches
 from hivewise.lab.check.durability import READY_WITHIN_S, describe_start, late_starts
@@ -27,6 +29,7 @@ from hivewise.lab.sim.islands import central_without_cause
 from hivewise.lab.sim.lateness import STALLED, late_without_cause
 from hivewise.lab.sim.medium import Conditions
 from hivewise.lab.sim.plots import draw_plot
+from hivewise.lab.sim.recovery import Ending, Recovery
 from hivewise.lab.sim.routes import in_routes
 from hivewise.lab.sim.simulate import simulate
 from hivewise.lab.sim.traffic import CALM_S, Traffic
@@ -61,6 +64,7 @@ _SURGED_CAPACITY: Final = 400
 """Of all the boxes together, where there is a surge, so that it takes few questions."""
 _BUSY_START_S: Final = 0.3, 8.0
 """The longest stall of a box that is busy as the city starts, and how long that goes on."""
+_ENDING: Final = "ending.json"
 _OUTDATED: Final = "superseded", "outdated_deposit", "outdated_pool", "outdated_nearby"
 _UNHEARD_OF: Final = "86, a box that a phone has not heard of"
 _UNTOLD: Final = "968, a change that had no way to that hub"
@@ -175,6 +179,7 @@ class Schedule:
                 self._roll_out(city, fault, edition)
             if watch is not None:
                 watch(city)
+            city.at(self.seconds, lambda: endings.append(Recovery(city, self.happening).ending()))
 
         world = Traffic(self.seed, self.devices, self.faults, self.seconds).world(self.happening)
         world = in_routes(world, self.seed) if self.routes else world
@@ -182,7 +187,7 @@ class Schedule:
         editions = [next_edition(world.city, world, random := Random(f"editions {self.seed}"))]
         for _ in self._publications():
             editions.append(next_edition(editions[-1], world, random))
-        run = folder / "run"
+        run, endings = folder / "run", list[Ending]()
         # No measured waits: a seed that found a bug must not change when they are measured again.
         simulate(
             folder / "world",
@@ -196,6 +201,7 @@ class Schedule:
             speed=self.speed,
         )
         _add_events(run, list(self._other_events()))
+        (run / _ENDING).write_bytes(msgspec.json.encode(endings[0]))
         return run
 
     def _publications(self) -> list[Fault]:
@@ -224,7 +230,7 @@ class Schedule:
             untold = fault.kind in ("retire", "switch_off") or not any(fault.events())
             if untold and fault.kind != "edition":
                 yield fault.at_s, fault.kind, fault.names
-                if fault.kind not in ("roam", "clock_step"):  # these take no time
+                if fault.kind not in ("roam", "clock_step", "list"):  # these take no time
                     yield fault.end_s, f"end_{fault.kind}", fault.names
 
     def mute_phones(self, beside_a_box: bool = False) -> Iterator[Event]:
@@ -341,7 +347,11 @@ class Schedule:
         good, answerable = sum(seconds["good"][last]), sum(seconds["answerable"][last])
         if good < RECOVERED_SHARE * answerable:
             wrong.append(f"unrecovered: {good} good answers to the last {answerable} questions")
-        return Verdict(wrong, known)
+        ending = msgspec.json.decode((run / _ENDING).read_bytes(), type=Ending)
+        must_end = self.calm_s >= CALM_S + TRUST_S and not ending.may_label
+        if must_end and (labelled := sum(seconds["degraded"][last])):
+            wrong.append(f"still_labelled: {labelled} answers, long after the last fault")
+        return Verdict(wrong + ending.wrong, known)
 
     def _unheard_of(self) -> list[Event]:
         return [*self.unknown_ways(), *self.mute_phones(beside_a_box=True)]
