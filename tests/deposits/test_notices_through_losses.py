@@ -116,7 +116,7 @@ class Drama:
 
 
 @pytest.mark.long
-@pytest.mark.parametrize(("seed", "boxes"), [(1, 6), (2, 7), (3, 8)])
+@pytest.mark.parametrize(("seed", "boxes"), [(11, 6), (12, 7), (13, 8)])
 def test_after_any_faults_losses_and_days(seed, boxes):
     drama = Drama(seed, boxes)
     drama.play(3)
