@@ -49,7 +49,7 @@ FIELDS = {
     "RoadNotice": "segment factor modes until node",
     "Item": "segment slot version estimate day",
     "Estimate": "seconds low_s high_s confidence count variance entropy stops turns jam "
-    "weekdays lull guessed unsettled hours",
+    "weekdays lull guessed unsettled hours busy",
     "Stops": "share wait_s wait_deviation_s moving_s moving_spread",
     "Turn": "exit own",
     "Weekdays": "mask own",
@@ -67,7 +67,8 @@ FIELDS = {
     "Attempt": "span_ms list_number number first_entry claims_phones",
     "Reply": "id load held_ms answer reason keeper reached age_ms deposited consensus best "
     "edition nearby steps gap_ms digest items now expert home paces notice repeated_from",
-    "Paces": "road road_trips kind kind_trips hour nearby_hour",
+    "Paces": "road road_trips kind kind_trips hour nearby_hour road_spread kind_spread "
+    "road_busy kind_busy",
     "Consensus": "seconds low_s high_s experts stops crowded trips jam other_turn turns_s "
     "pace_spread divided lull",
     "Step": "node chose expected why ms cause",

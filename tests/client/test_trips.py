@@ -128,7 +128,7 @@ async def test_refused_legs_are_filled_and_the_total_says_so(town, box):
         return (await phone.ask(2, "08:10", "rain", deadline_ms=2000)).nearby
 
     await eventually(zone_is_kept)
-    trip = await phone.trip([1, 2, 3, 1], "08:10", "rain", deadline_ms=5000)
+    trip = await phone.trip([1, 2, 3, 4], "08:10", "rain", deadline_ms=5000)
     assert [leg.source for leg in trip.legs] == ["answer", "nearby", "free_flow", "answer"]
     assert (trip.from_nearby, trip.from_free_flow, trip.degraded) == (1, 1, True)
     first, nearby, guessed, last = (leg.seconds for leg in trip.legs)

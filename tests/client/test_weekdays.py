@@ -6,6 +6,7 @@ from random import Random
 import pytest
 
 from hivewise import Observation
+from hivewise.node.runtime import desk
 from tests.client.town import MONDAY, eventually
 
 
@@ -38,3 +39,16 @@ async def test_a_market_day_and_a_sunday_have_their_own_times_and_a_quiet_week_a
         assert "disputed" not in (reply.reason, trip.legs[0].reply.reason)
     reply = await client.ask(3, "08:30", "clear", date=MONDAY, deadline_ms=3000)
     assert reply.reason == "disputed" and min(reply.high_s, reply.consensus.high_s) >= 120
+
+
+@pytest.mark.source
+async def test_with_a_fixed_today_an_answer_has_that_days_figures(box, monkeypatch):
+    _, client = box
+    wednesday_s = dt.datetime.combine(MONDAY + dt.timedelta(2), dt.time(12), dt.UTC).timestamp()
+    monkeypatch.setattr(desk, "_wall_clock", lambda: wednesday_s)
+    await client.observe(mornings(2, lambda day: 150 if day.weekday() == 2 else 60))
+
+    async def seconds():
+        return (await client.ask(2, "08:30", "clear", hop_limit=0, deadline_ms=3000)).seconds
+
+    assert await eventually(seconds) == pytest.approx(60, rel=0.1)

@@ -9,13 +9,13 @@ import polyline
 import pytest
 
 from hivewise import BadRequest, Reply
+from hivewise.api.hours import in_other_hour
 from hivewise.api.questions import Route
 from hivewise.api.trips import ask_arrival, ask_trip
 from hivewise.api.when import When
 from hivewise.matching.course import finished
 from hivewise.matching.roads import Roads
 from hivewise.matching.routes import match_line
-from hivewise.model.calendar import USUAL
 from hivewise.model.citymap import Segment
 from hivewise.model.context import context_of, describe_slot, slot_of, split
 from tests.client.town import MONDAY, http
@@ -183,13 +183,42 @@ async def test_the_hour_that_the_clocks_skip_is_no_time_to_travel_in():
 def test_hours_round_midnight_are_asked_for_their_own_dates(field, time):
     when = When.of(Route(weather="clear", **{field: time}), MONDAY, dt.UTC)
     slots = slot_of("weekend", 23, "clear"), slot_of("weekday", 0, "clear")
-    assert [when.date_of(USUAL, context_of(1, slot)).day for slot in slots] == [3, 4]
+    assert [when.date_of(context_of(1, slot)).day for slot in slots] == [3, 4]
 
 
-def test_a_whole_mondays_departures_tell_its_last_hour_from_sundays():
-    when = When.of(Route(weather="clear", time="00:00", also_at=["23:30"]), MONDAY, dt.UTC)
-    contexts = [context_of(1, slot_of(days, 23, "clear")) for days in ("weekend", "weekday")]
-    assert [(when.date_of(USUAL, context) - MONDAY).days for context in contexts] == [-1, 0]
+@pytest.mark.parametrize("day", range(7))
+@pytest.mark.parametrize("times", [["00:01"], ["23:59"], ["00:00", "23:30"], ["23:55", "00:20"]])
+async def test_each_leg_is_asked_about_for_the_dates_of_its_own_clock(day, times):
+    """Each date has a time of its own, so a leg shows which two it was told of."""
+    date = MONDAY + dt.timedelta(day)
+    when = When.of(Route(weather="clear", time=times[0], also_at=times[1:]), date, dt.UTC)
+
+    def seconds(date):
+        return 60 * 1.5 ** (date - MONDAY).days
+
+    async def ask_all(contexts):
+        times_s = {context: seconds(when.date_of(context)) for context in contexts}
+        return {c: Reply(0, "answer", [], None, s, s, s) for c, s in times_s.items()}
+
+    how = {"also_at": when.also_at, "first_hour": when.first_hour}
+    trip = await ask_trip(ROADS[:8], when.time, "clear", ask_all, **how)
+    for leg in [leg for one in (trip, *trip.also) for leg in one.legs]:
+        own_s, other_s = seconds(leg.enters.date()), seconds(in_other_hour(leg.enters).date())
+        weight = abs(leg.enters.minute / 60 + leg.enters.second / 3600 - 0.5)
+        assert leg.seconds == pytest.approx(own_s * (other_s / own_s) ** weight, rel=0.001)
+
+
+async def test_a_hole_between_two_segments_is_guessed(box):
+    _, client = box
+    for week in range(6):
+        await client.ride(drive(ZIGZAG, 40, start=START - dt.timedelta(weeks=week)), "car")
+    ids = segments(ZIGZAG)[1:-1]
+    whole, holed = [await client.trip(one, "08:30", **OWN) for one in (ids, ids[:1] + ids[-1:])]
+    assert (whole.off_map_m, whole.from_free_flow) == (0, 0)
+    assert holed.off_map_m > 500 and holed.from_free_flow == 1
+    assert [leg.segment for leg in holed.legs] == [ids[0], ids[-1]]
+    assert holed.seconds == pytest.approx(whole.seconds, rel=0.35)
+    assert (await client.trip(ids[:1] * 3, "08:30", **OWN)).off_map_m
 
 
 async def test_a_time_to_leave_in_the_second_pass_of_autumns_hour_has_its_offset(box):

@@ -29,8 +29,8 @@ class _Road:
         self.passes_lights = False
         """Whether it is driven only in part, but to the signal at its end."""
 
-    def context(self, slot: int) -> Context:
-        return self.id << SLOT_BITS | slot
+    def context(self, key: int) -> Context:
+        return (self.id << SLOT_BITS) + key
 
 
 class Heard:
@@ -66,13 +66,14 @@ class Heard:
         """Zones that no box knows take it from the route's others."""
         return self._hour_paces.get(slot, 1.0)
 
-    def times(self, road: _Road, slot: int, reply: Reply, rest: KnownLegs) -> Times:
-        times = self._times.get(road.context(slot))
+    def times(self, road: _Road, key: int, reply: Reply, rest: KnownLegs) -> Times:
+        times = self._times.get(road.context(key))
         if times is None:
-            rest = KnownLegs(rest.slower, rest.with_stops, self.hour_pace(slot))
+            slot = key & SLOT_MASK
+            rest = KnownLegs(rest.slower, rest.with_stops, self.hour_pace(slot), rest.seen)
             times = times_of(road.segment, slot, reply, rest, self.marks_stops)
             if times.source == "answer":  # any other depends on the other legs
-                self._times[road.context(slot)] = times
+                self._times[road.context(key)] = times
         return times
 
 
@@ -106,8 +107,8 @@ class Departure:
         contexts, hours, free_s = list[Context](), self._hours, 0.0
         for road in self._heard.roads:
             span = hours.span(hours.second(min(pace * free_s, free_s + _MOST_LOST_S)))
-            contexts.append(road.context(span.slot))
-            contexts.append(road.context(span.other_slot))
+            contexts.append(road.context(span.key))
+            contexts.append(road.context(span.other_key))
             free_s += road.free_s
         return contexts
 
@@ -131,16 +132,16 @@ class Departure:
         self.legs, after_s, free_s = [], 0.0, 0.0
         for place, road in enumerate(heard.roads):
             span = hours.span(second := hours.second(after_s))
-            reply = heard.replies.get(road.context(span.slot))
-            others = heard.replies.get(road.context(span.other_slot))
+            reply = heard.replies.get(road.context(span.key))
+            others = heard.replies.get(road.context(span.other_key))
             if reply is None or others is None:
-                contexts = road.context(span.slot), road.context(span.other_slot)
+                contexts = road.context(span.key), road.context(span.other_key)
                 missing += [context for context in contexts if context not in heard.replies]
                 pace = min(after_s / free_s, _SLOWEST) if keeps_pace and free_s else 1.0
                 after_s += road.free_s * pace
             else:
-                own = heard.times(road, span.slot, reply, known[place])
-                other = heard.times(road, span.other_slot, others, known[place])
+                own = heard.times(road, span.key, reply, known[place])
+                other = heard.times(road, span.other_key, others, known[place])
                 notice, ahead_s = reply.notice or others.notice, self._ahead_s + after_s
                 leg = _Walked(road, span, second, reply, own, other, ahead_s, notice)
                 self.legs.append(leg)
@@ -159,7 +160,8 @@ def _known(legs: list[_Walked], heard: Heard) -> list[KnownLegs]:
         known, slower, stops = totals[0] - own[0], totals[1] - own[1], totals[2] - own[2]
         stops += max(1 - known, 0.0) / len(legs)  # if none is known, one leg in all may have them
         weight_s = min(free_s, totals[3] - own[3] + _MAP_WORTH * free_s / len(legs))
-        each.append(KnownLegs(math.exp(slower / weight_s), stops / max(known, 1.0)))
+        seen = (totals[3] - own[3]) / weight_s
+        each.append(KnownLegs(math.exp(slower / weight_s), stops / max(known, 1.0), seen=seen))
     return each
 
 

@@ -4,11 +4,22 @@ import datetime as dt
 from typing import Final
 
 from hivewise.model.calendar import Calendar
-from hivewise.model.context import Mode, Weather, with_mode
+from hivewise.model.context import SLOT_MASK, Context, Mode, Weather, with_mode
 
 _HALF_HOUR_S: Final = 1800
 _HALF_HOUR: Final = dt.timedelta(0, _HALF_HOUR_S)
 _ROUNDING_S: Final = 5e-7
+LAP: Final = 1 << 80
+"""A call may meet one hour on two dates. So each day that an hour lies beyond the call's first 24
+adds this to its contexts, which keeps their replies apart."""
+
+
+def hour_number(clock: dt.datetime) -> int:
+    return 24 * clock.toordinal() + clock.hour
+
+
+def lap_of(context: Context) -> int:
+    return (context + LAP // 2) // LAP
 
 
 def in_other_hour(clock: dt.datetime) -> dt.datetime:
@@ -19,8 +30,11 @@ def in_other_hour(clock: dt.datetime) -> dt.datetime:
 class Span:
     """Whole seconds of a trip that lie in one half of an hour, and so share two slots."""
 
-    def __init__(self, first: int, clock: dt.datetime, slot: int, other_slot: int) -> None:
-        self.first, self._clock, self.slot, self.other_slot = first, clock, slot, other_slot
+    def __init__(self, first: int, clock: dt.datetime, key: int, other_key: int) -> None:
+        self.first, self._clock = first, clock
+        self.key, self.other_key = key, other_key
+        """Each slot with its laps, as it is added to a context."""
+        self.slot, self.other_slot = key & SLOT_MASK, other_key & SLOT_MASK
         self._into_hour = 60 * clock.minute + clock.second
         self.last = first + _HALF_HOUR_S - 1 - self._into_hour % _HALF_HOUR_S
 
@@ -37,8 +51,9 @@ class Hours:
 
     def __init__(
         self, departs: dt.datetime, weather: Weather, mode: Mode, calendar: Calendar,
-        zone: dt.tzinfo,
+        zone: dt.tzinfo, first_hour: int | None = None,
     ) -> None:  # fmt: skip
+        self._first_hour = first_hour
         # Time is added in UTC, because the city's clock may change during the trip.
         self.start = departs.replace(tzinfo=zone).astimezone(dt.UTC)
         self._fraction_s = departs.microsecond / 1e6 + _ROUNDING_S
@@ -53,7 +68,7 @@ class Hours:
         span = self._span
         if span is None or not span.first <= second <= span.last:
             clock = self._clock(second)
-            span = Span(second, clock, self._slot(clock), self._slot(in_other_hour(clock)))
+            span = Span(second, clock, self._key(clock), self._key(in_other_hour(clock)))
             if self._clock(span.last) != span.clock(span.last):  # it is changed at an odd minute
                 span.last = second
             self._span = span
@@ -63,5 +78,9 @@ class Hours:
         at = (self.start + dt.timedelta(0, second)).astimezone(self._zone)
         return dt.datetime(at.year, at.month, at.day, at.hour, at.minute, at.second)
 
-    def _slot(self, clock: dt.datetime) -> int:
-        return self._first_slot + self._calendar.slot_at(clock, self._weather)
+    def _key(self, clock: dt.datetime) -> int:
+        slot, first = (
+            self._first_slot + self._calendar.slot_at(clock, self._weather),
+            self._first_hour,
+        )
+        return slot if first is None else slot + (hour_number(clock) - first) // 24 * LAP

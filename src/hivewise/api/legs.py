@@ -10,7 +10,7 @@ from hivewise.api.allowances import NO_ALLOWANCE, Allowance, allowance_for, blen
 from hivewise.api.replies import Coarse, Reply, RestsOn
 from hivewise.model.citymap import Segment
 from hivewise.model.confidence import NORMAL_90
-from hivewise.model.context import mode_of, slot_of
+from hivewise.model.context import DAY_PACE, NIGHT_PACE, mode_of, slot_of
 from hivewise.model.estimate import MOST_LULL, Stops
 from hivewise.model.paces import OWN_KMH, pace_of, paces_of, unhindered_s
 from hivewise.model.posterior import STEP
@@ -22,8 +22,14 @@ from hivewise.model.walks import LONGEST_LIGHT_S, hidden_light_s
 # How far off a filled leg is taken to be, in log time.
 NEARBY_DEVIATION: Final = 0.15
 FREE_FLOW_DEVIATION: Final = 0.34
-_ROAD_DEVIATION: Final = 0.2
-_COARSE_DOUBT: Final = 0.3  # of the allowance for a guess from the map alone
+_ROAD_DEVIATION: Final = 0.2  # if a keeper of 0.9.0 has not said how its trips spread
+# Times a coarse leg's spread: how much is left of the allowance for a guess from the map alone.
+# That is most if the hour's pace is still the rule of thumb's. See journal/spread.md.
+_DOUBT_IN_A_KNOWN_HOUR: Final = 0.5
+_DOUBT_IN_ANOTHER: Final = 1.7
+_SLOW_AT_ANY_HOUR: Final = 0.25
+"""In log time. What a busier hour shows beyond this may all be congestion."""
+_QUIETER: Final = math.log(DAY_PACE / NIGHT_PACE)
 _NEARBY_WORTH: Final = 12  # trips at most, since no number tells how this hour differs from theirs
 _GUESS_WORTH: Final = 3
 _NOTHING: Final = Coarse(1.0, 0, 1.0, 0)
@@ -62,6 +68,8 @@ class Times:
         """The share of it that has no stops, and is slow on the days when other roads are."""
         self.lull = 1.0
         """Its time before a lull, which may end on all of a route's roads at once, over this."""
+        self.tail = 1.0
+        """How far it may have rare delays beyond its interval. A learned spread has them all."""
         self.lost = False
         """Whether it is filled in, though somebody may have an answer."""
         self.allowance = NO_ALLOWANCE
@@ -76,6 +84,7 @@ class Times:
             and self.degraded == other.degraded
             and self.same_days == other.same_days
             and self.lull == other.lull
+            and self.tail == other.tail
             and self.allowance.figures() == other.allowance.figures()
         )
 
@@ -85,6 +94,7 @@ class Times:
         times = Times(self.source, whole, moving, tuple(waits), factor * self.delay_s)
         times.vouched, times.degraded, times.allowance = self.vouched, self.degraded, allowance
         times.pace_spread, times.same_days, times.lull = self.pace_spread, self.same_days, self.lull
+        times.tail = self.tail
         return times
 
     @property
@@ -97,14 +107,17 @@ class KnownLegs:
     """What a trip's known legs suggest about those that are filled from the map."""
 
     def __init__(
-        self, slower: float = 1.0, with_stops: float = 0.0, hour_pace: float = 1.0
-    ) -> None:
+        self, slower: float = 1.0, with_stops: float = 0.0, hour_pace: float = 1.0,
+        seen: float = 0.0,
+    ) -> None:  # fmt: skip
         self.slower = slower
         """How much slower than usual they are."""
         self.with_stops = with_stops
         """From 0 to 1, how far they show frequent stops, or have too few trips to rule them out."""
         self.hour_pace = hour_pace
         """What boxes along the route have found the hour to multiply a time by."""
+        self.seen = seen
+        """From 0 to 1, how far `slower` rests on them, and not on the map."""
 
 
 def times_of(road: Segment, slot: int, reply: Reply, known: KnownLegs, marks_stops: bool) -> Times:
@@ -152,7 +165,11 @@ def _filled_in(
     if mode_of(slot) not in OWN_KMH:
         red_s = hidden_light_s(road) if not marks_stops and mode_of(slot) == "car" else 0.0
         red_s *= math.sqrt(known.with_stops)
-        doubt = 1.0 if coarse is _NOTHING else _COARSE_DOUBT
+        knows_hour = coarse.hour_pace is not None or known.hour_pace != 1
+        doubt = deviation_of(guess.moving) * (
+            _DOUBT_IN_A_KNOWN_HOUR if knows_hour else _DOUBT_IN_ANOTHER
+        )
+        doubt = max(doubt, 1 - known.seen) if coarse is _NOTHING else min(doubt, 1.0)
         guess.allowance = Allowance(walked_s=red_s, guessed_s=doubt * guess.moving[0])
     return guess
 
@@ -165,18 +182,28 @@ def _lull_of(pooled: replies.Consensus | None) -> float:
 def guess_of(road: Segment, slot: int, coarse: Coarse, known: KnownLegs) -> Times:
     """From all but the road's answers by the hour: the map, made right by coarse answers."""
     route = math.log(known.slower)
-    paces = math.log(coarse.road_pace), math.log(coarse.class_pace)
-    pace = shrunk(paces[0], coarse.road_trips, paces[1], coarse.class_trips, route)
+    trips = coarse.road_trips, coarse.class_trips
+    own = _in_slot(coarse.road_pace, coarse.road_busy, slot)
+    kind = _in_slot(coarse.class_pace, coarse.class_busy, slot)
+    pace = shrunk(math.log(own), trips[0], math.log(kind), trips[1], route)
     usual_s, hour = unhindered_s(road, slot) * pace_of(slot), coarse.hour_pace or known.hour_pace
-    deviation = _ROAD_DEVIATION if coarse.road_trips else FREE_FLOW_DEVIATION
+    own, kind = coarse.road_spread or _ROAD_DEVIATION, coarse.class_spread or FREE_FLOW_DEVIATION
+    deviation = math.sqrt(shrunk(own**2, trips[0], kind**2, trips[1], FREE_FLOW_DEVIATION**2))
     if (stops := expected_on(road, usual_s, deviation)) and coarse is not _NOTHING:
         longer = hour * math.exp(pace)
         stops = replace(stops, wait_s=longer * stops.wait_s)
         stops = replace(stops, wait_deviation_s=longer * stops.wait_deviation_s)
     source: Literal["nearby", "free_flow"] = "nearby" if coarse.road_trips else "free_flow"
     times = _filled(source, usual_s * hour * math.exp(pace), deviation, stops)
+    times.tail = shrunk(0.0, trips[0], 0.0, trips[1], 1.0)
     times.rests_on = "road" if coarse.road_trips else "class" if coarse.class_trips else "map"
     return times
+
+
+def _in_slot(pace: float, busy: float, slot: int) -> float:
+    """A pace from hours that are so `busy`, as far as it holds in a slot that may be quieter."""
+    quieter = min(max(math.log(busy / paces_of(slot)[0]) / _QUIETER, 0.0), 1.0)
+    return pace / math.exp(quieter * max(math.log(pace) - _SLOW_AT_ANY_HOUR, 0.0))
 
 
 def deviation_of(times_s: Three) -> float:
@@ -207,6 +234,7 @@ def between(own: Times, other: Times, weight: float) -> Times:
     times.degraded = own.degraded or other.degraded
     times.pace_spread = towards(own.pace_spread, other.pace_spread, weight)
     times.same_days = towards(own.same_days, other.same_days, weight)
+    times.tail = towards(own.tail, other.tail, weight)
     times.lull = towards(own.lull, other.lull, weight)
     times.allowance = blended(own.allowance, other.allowance, weight)
     if own.source == "answer":
@@ -256,9 +284,10 @@ def _moved(seconds: float, source: int, slot: int, guess_s: float, coarse: Coars
     seconds = seconds * weather / was_weather
     if coarse.hour_pace and coarse.nearby_hour_pace:
         busy, was_busy = busy * coarse.hour_pace, was_busy * coarse.nearby_hour_pace
+    if coarse is not _NOTHING and min(guess_s, seconds) > 0:
+        guess_s *= coarse.hour_pace or 1.0
+        return guess_s * _in_slot(seconds * busy / was_busy / guess_s, paces_of(source)[0], slot)
     if was_busy <= busy:
-        return seconds * busy / was_busy
-    if coarse is not _NOTHING:
         return seconds * busy / was_busy
     return None if 0 < guess_s < seconds else seconds
 

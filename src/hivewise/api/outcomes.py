@@ -77,12 +77,20 @@ def reply_to(query_id: int, outcome: Outcome) -> Reply:
 
 def with_paces(reply: Reply, paces: model.Paces, road: Segment, slot: int) -> Nearby:
     """A refusal's `nearby`, or in place of none the time that a trip would give the road."""
-    road_pace, kind, hour, other = [
+    logs = paces.road, paces.kind, paces.hour, paces.nearby_hour, paces.road_busy, paces.kind_busy
+    road_pace, kind, hour, other, road_busy, kind_busy = [
         None if pace is None else round(exp(min(max(pace, -_FURTHEST), _FURTHEST) / 100), 3)
-        for pace in (paces.road, paces.kind, paces.hour, paces.nearby_hour)
+        for pace in logs
     ]
     trips = max(paces.road_trips, 0), max(paces.kind_trips, 0)
-    coarse = Coarse(road_pace or 1.0, trips[0], kind or 1.0, trips[1], hour, other)
+    spreads = [
+        None if spread is None else min(max(spread, 0), 100) / 100
+        for spread in (paces.road_spread, paces.kind_spread)
+    ]
+    coarse = Coarse(
+        road_pace or 1.0, trips[0], kind or 1.0, trips[1], hour, other, spreads[0], spreads[1],
+        road_busy or 1.0, kind_busy or 1.0,
+    )  # fmt: skip
     if reply.nearby is not None:
         return replace(reply.nearby, coarse=coarse)
     whole = guess_of(road, slot, coarse, KnownLegs()).whole

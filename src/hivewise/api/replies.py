@@ -57,6 +57,8 @@ class Coarse(msgspec.Struct, frozen=True, gc=False):
     One is of this road at any hour, and one of its class of road in its zone. A pace with no trips
     is 1. `hour_pace` is what fog boxes have found the hour that was asked about to multiply a time
     by, beyond the rule of thumb, and `nearby_hour_pace` the same for the hour in `nearby`.
+    Each spread is the deviation of one trip's log time from that pace. Each `busy` is what the rule
+    of thumb multiplies a time by in the hours behind it, from 1 at night to 1.5 in a rush.
     """
 
     road_pace: float
@@ -65,6 +67,10 @@ class Coarse(msgspec.Struct, frozen=True, gc=False):
     class_trips: int
     hour_pace: float | None = None
     nearby_hour_pace: float | None = None
+    road_spread: float | None = None
+    class_spread: float | None = None
+    road_busy: float = 1.0
+    class_busy: float = 1.0
 
 
 class Nearby(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
@@ -204,7 +210,7 @@ class Trip(msgspec.Struct, frozen=True):
     also: list["Trip"] = []
     """The same route at each further time of departure that was asked for, in that order."""
     off_map_m: float = 0.0
-    """How much of a line follows no road of the map. It is filled at the route's own pace."""
+    """How much of a line, or of the holes between segments, follows no road. It is guessed."""
     leave_at: dt.datetime | None = None
     """For `arrive_by`: when to leave, to be on time 9 days in 10."""
     closed: list[int] = []

@@ -144,7 +144,7 @@ def _without_stops(leg: Times) -> float:
 
 def _to_mean(leg: Times, deviation: float) -> float:
     """From its median, in log time. Where a leg has stops, its rare delays are among them."""
-    lift = deviation * (TAIL * _without_stops(leg) + deviation / 2)
+    lift = deviation * (TAIL * leg.tail * _without_stops(leg) + deviation / 2)
     # A few trips that are far apart may be of green and red lights, which they cannot show.
     most = max(MOST_TAIL, leg.allowance.blind * deviation * deviation)
     return min(lift, most) if leg.source == "answer" else lift

@@ -45,6 +45,7 @@ async def ask_trip(
     marks_stops: bool = False,
     shares: Mapping[int, float] = _ALL_WHOLE,
     present_s: float = math.inf,
+    first_hour: int | None = None,
 ) -> Trip:
     """When a leg begins depends on the answers before it, but there is no time to ask in turn.
 
@@ -54,11 +55,12 @@ async def ask_trip(
     `marks_stops` says that the map marks its signals and crossings, so other roads have none.
     `shares` says, by their places in the route, how much is driven of roads that are not whole.
     `present_s` is the Unix time. Legs that begin within half an hour of it use their roads' `now`.
+    With `first_hour`, the contexts of hours beyond the 24 from that one have a `LAP` added.
     """
     heard, waiting = Heard(route, mode, marks_stops, shares), dict[int, Departure]()
     wanted: list[Context] = []
     for number, time in enumerate((departs, *also_at)):
-        hours = Hours(time, weather, mode, calendar, zone)
+        hours = Hours(time, weather, mode, calendar, zone, first_hour)
         departure = waiting[number] = Departure(heard, hours, present_s)
         wanted += departure.likely(1.0) + departure.likely(SLOW_PACE)
         await pause()
@@ -88,6 +90,7 @@ async def ask_arrival(
     marks_stops: bool = False,
     shares: Mapping[int, float] = _ALL_WHOLE,
     present_s: float = math.inf,
+    first_hour: int | None = None,
 ) -> Trip:
     """The latest trip whose `high_s` ends by then, so that 9 riders in 10 are on time.
 
@@ -100,7 +103,8 @@ async def ask_arrival(
         return (end - dt.timedelta(0, lead_s)).astimezone(zone).replace(tzinfo=None)
 
     def departure(lead_s: float) -> Departure:
-        return Departure(heard, Hours(leaving(lead_s), weather, mode, calendar, zone), present_s)
+        hours = Hours(leaving(lead_s), weather, mode, calendar, zone, first_hour)
+        return Departure(heard, hours, present_s)
 
     heard = Heard(route, mode, marks_stops, shares)
     free_s, replies = sum([road.free_s for road in heard.roads]), heard.replies

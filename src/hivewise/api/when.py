@@ -4,10 +4,11 @@ import datetime as dt
 from typing import NamedTuple, Self
 
 from hivewise.api.errors import BadRequest
+from hivewise.api.hours import hour_number, lap_of
 from hivewise.api.questions import Route, time_of_day
 from hivewise.files.times import written_time
 from hivewise.model.calendar import Calendar
-from hivewise.model.context import Context, describe_slot, split
+from hivewise.model.context import SLOT_MASK, Context, describe_slot
 
 
 class When(NamedTuple):
@@ -15,7 +16,7 @@ class When(NamedTuple):
     """On the city's clock, with no zone."""
     also_at: list[dt.datetime]
     first_hour: int
-    """Of the 24 that its legs most likely lie in. Below 0, it is on the day before."""
+    """The `hour_number` of the first of the 24 that its legs most likely lie in."""
     has_date: bool
     has_zone: bool
 
@@ -32,15 +33,13 @@ class When(NamedTuple):
         also_at = [_on_clock(other, time.date(), zone)[0] for other in route.also_at]
         if len(dates := {route.date or time.date(), *(one.date() for one in (time, *also_at))}) > 1:
             raise BadRequest(f"a trip has one date, not both {min(dates)} and {max(dates)}")
-        first = time.hour - 22 if arrives else max(min([time, *also_at]).hour - 1, 0)
+        first = hour_number(min([time, *also_at])) - (22 if arrives else 1)
         return cls(time, also_at, first, route.date is not None or _is_full(text), has_zone)
 
-    def date_of(self, calendar: Calendar, context: Context) -> dt.date:
-        """A leg near midnight also blends in an hour of another date, perhaps of other `days`."""
-        days, hour, _ = describe_slot(split(context)[1])
-        likeliest = self.time.date() - dt.timedelta((hour - self.first_hour) // 24)
-        near = (likeliest + dt.timedelta(step) for step in (0, -1, 1))
-        return next((date for date in near if calendar.days_of(date) == days), likeliest)
+    def date_of(self, context: Context) -> dt.date:
+        """That of the very clock for which a leg asks about it."""
+        hours = (describe_slot(context & SLOT_MASK)[1] - self.first_hour) % 24
+        return dt.date.fromordinal((self.first_hour + hours) // 24 + lap_of(context))
 
 
 def unix_s_of(text: str, calendar: Calendar, now: float) -> float:

@@ -82,7 +82,7 @@ def describe_trip(trip: Trip) -> str:
         unknown = ", ".join(map(str, trip.off_map))
         lines.append(f"  not on this device's map, so only guessed: segment {unknown}")
     if trip.off_map_m:
-        lines.append(f"  {trip.off_map_m:,.0f} m of the line are off the map, so only guessed")
+        lines.append(f"  {trip.off_map_m:,.0f} m of the route follow no road, so are guessed")
     if trip.leave_at:
         lines.append(f"Leave at {trip.leave_at:%H:%M%z on %Y-%m-%d} to be on time 9 days in 10.")
     for other in trip.also:

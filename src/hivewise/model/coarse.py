@@ -13,7 +13,7 @@ from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterable
 from itertools import chain
-from math import log
+from math import log, pow
 from typing import Final, NamedTuple
 
 from msgspec.structs import replace
@@ -35,7 +35,7 @@ from hivewise.model.context import (
 from hivewise.model.estimate import Estimate, Figures
 from hivewise.model.history import trips_of
 from hivewise.model.moments import evidence_of
-from hivewise.model.paces import pace_of, unhindered_s
+from hivewise.model.paces import busy_of, pace_of, unhindered_s
 from hivewise.model.posterior import STEP, USUAL_SPREAD, Evidence
 from hivewise.model.publishing import Model, Publication
 from hivewise.model.rhythm import Rhythm, Sample, sample_of
@@ -52,6 +52,11 @@ _MOST_SAY: Final = 12  # trips' worth that one answer has in a mean
 _ONE_TRIP: Final = 0.96
 """Over a road's count, its grid. One of its trips is in an hour's answer later."""
 _GRID: Final = 0.04  # in log time. A finer one would have records sent more often
+_BUSY_GRID: Final = 6
+# Ratios between published variances. A road's are as far apart as those of an hour's three trips.
+_ROAD_VARIANCES: Final = 4.0
+_CLASS_VARIANCES: Final = 1.5
+_LEAST_VARIANCE: Final = 0.01
 
 
 def any_hour_of(context: Context) -> Context:
@@ -72,6 +77,9 @@ class _Part(NamedTuple):
     pace: int
     """In thousandths of log time."""
     trips: int
+    variance: int
+    """Of one trip's pace about that, in millionths."""
+    busy: int
 
 
 class _Road(NamedTuple):
@@ -149,7 +157,9 @@ class Coarse:
             return None, None
         contexts = by_the_hour(context_of(segment, slot))
         parts = {
-            one & SLOT_MASK: _part(model.estimates[one], _usual_s(road, one), road)
+            one & SLOT_MASK: _part(
+                model.estimates[one], _usual_s(road, one), road, busy_of(one & SLOT_MASK)
+            )
             for one in filter(model.estimates.__contains__, contexts)
         }
         cells = {one: model.cells[one] for one in filter(model.cells.__contains__, contexts)}
@@ -160,8 +170,11 @@ class Coarse:
         few = {context: cell.waiting_history for context, cell in cells.items() if is_few(cell)}
         if len(taken) >= STEP and not parts and len(few) == len(cells):
             trips = sorted([(day, pace) for day, _, pace in _paces(road, taken)])
-            said = _rounded(evidence_of(trips, len(trips) + 1).mean, len(trips), _ONE_TRIP)
-            whole = _part(said, PER, road)
+            evidence = evidence_of(trips, len(trips) + 1)
+            variance = _on_grid(evidence.squares / evidence.freedom, _ROAD_VARIANCES)
+            busy = min([busy_of(context & SLOT_MASK) for _, context, _ in taken])
+            said = _rounded(evidence.mean, len(trips), variance, busy, _ONE_TRIP)
+            whole = _part(said, PER, road, busy)
         if self._rhythms:
             answers = [(one, part.pace) for one, part in parts.items()]
             hours = sample_of(road, answers, _paces(road, in_threes(waiting_on(road, few))))
@@ -174,7 +187,12 @@ class Coarse:
                 del self._classes[kind]
             return None
         # Most trips take several of its roads, so their counts do not simply add up.
-        said = _rounded((whole := _mean(parts.values())).pace / 1000, whole.trips // _FEWEST_ROADS)
+        whole = _mean(parts.values())
+        variance, busy = (
+            _on_grid(whole.variance / 1e6, _CLASS_VARIANCES),
+            whole.busy // _BUSY_GRID * _BUSY_GRID,
+        )
+        said = _rounded(whole.pace / 1000, whole.trips // _FEWEST_ROADS, variance, busy)
         return replace(said, hours=self._hours[((kind & SLOT_MASK) - BY_CLASS) // CLASSES])
 
 
@@ -183,12 +201,18 @@ def _paces(road: Segment, trips: Iterable[Waiting]) -> list[tuple[int, int, floa
     return [(day, c & SLOT_MASK, value - log(_usual_s(road, c))) for day, c, value in trips]
 
 
-def _rounded(pace: float, trips: int, width: float = 0.0) -> Estimate:
-    """With no spread, prior or age of its own, which would be alike in all of a phone's zones."""
+def _on_grid(variance: float, ratio: float) -> float:
+    usual = USUAL_SPREAD**2
+    return usual * pow(ratio, round(log(max(variance, _LEAST_VARIANCE) / usual, ratio)))
+
+
+def _rounded(pace: float, trips: int, variance: float, busy: int, width: float = 0.0) -> Estimate:
+    """With no prior or age of its own, which would be alike in all of a phone's zones."""
     count = COUNTS[bisect_right(COUNTS, trips) - 1]
     grid = max(width / count, _GRID)
-    time, variance = log(PER) + grid * round(pace / grid), USUAL_SPREAD**2
-    return estimate(Evidence(count, count, time, (count - 1) * variance), variance, 0)
+    time = log(PER) + grid * round(pace / grid)
+    said = estimate(Evidence(count, count, time, (count - 1) * variance), variance, 0)
+    return replace(said, busy=busy)
 
 
 def _usual_s(road: Segment, context: Context) -> float:
@@ -197,14 +221,18 @@ def _usual_s(road: Segment, context: Context) -> float:
     return mean_s(stops) if (stops := expected_on(road, moving_s, 0.0)) else moving_s
 
 
-def _part(said: Figures, usual_s: float, road: Segment) -> _Part:
+def _part(said: Figures, usual_s: float, road: Segment, busy: int) -> _Part:
     pace = round(1000 * log((mean_s(said.stops) if said.stops else said.seconds) / usual_s))
-    return _Part(1 + round(road.free_flow_s * min(said.count, _MOST_SAY)), pace, said.count)
+    weight = 1 + round(road.free_flow_s * min(said.count, _MOST_SAY))
+    variance = said.stops.moving_spread**2 if said.stops else said.variance
+    return _Part(weight, pace, said.count, round(1e6 * variance), busy)
 
 
 def _mean(parts: Iterable[_Part]) -> _Part:
-    weight = paced = trips = 0
+    weight = paced = trips = squares = busy = 0
     for part in parts:
         weight, paced = weight + part.weight, paced + part.weight * part.pace
-        trips += part.trips
-    return _Part(weight, paced // weight, trips)
+        squares += part.weight * (part.variance + part.pace * part.pace)
+        trips, busy = trips + part.trips, busy + part.weight * part.busy
+    variance = (squares - paced * paced // weight) // weight
+    return _Part(weight, paced // weight, trips, variance, busy // weight)

@@ -78,6 +78,8 @@ class Estimate(Figures, frozen=True, array_like=True, gc=False):
     """Only in a fog box's answer for a class of road: its pace by the hour, as `coarse.py` says."""
     unsettled: int = 0
     """A mask of the days of the week on which its latest dates contradict its figures."""
+    busy: int = 0
+    """Only in a coarse answer: how busy the hours behind it are, as `paces.busy_of` says."""
 
 
 class Consensus(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -119,6 +121,12 @@ class Paces(msgspec.Struct, frozen=True, array_like=True, gc=False):
     hour: int | None = None
     nearby_hour: int | None = None
     """What boxes have found the question's hour to add, and the hour of the reply's `nearby`."""
+    road_spread: int | None = None
+    kind_spread: int | None = None
+    """The deviation of one trip's log time from each pace."""
+    road_busy: int = 0
+    kind_busy: int = 0
+    """How busy the hours behind each pace are."""
 
 
 class Published(Protocol):

@@ -1,6 +1,7 @@
 """What a road usually takes, before anything is known of it. Coarse answers are multiples of it."""
 
 from functools import cache
+from math import log
 from typing import Final
 
 from hivewise.model.citymap import Segment
@@ -36,6 +37,11 @@ def pace_of(slot: int) -> float:
     """A typical time, as a multiple of the unhindered one."""
     hour, weather = paces_of(slot)
     return hour * weather
+
+
+def busy_of(slot: int) -> int:
+    """What the rule of thumb adds for the hour, in hundredths of log time. It is 0 at night."""
+    return round(100 * log(paces_of(slot)[0]))
 
 
 @cache

@@ -1,7 +1,7 @@
 """From many devices' coarse answers to one road's time: pooled at a keeper, shrunk at the asker."""
 
 from collections.abc import Sequence
-from math import log
+from math import log, sqrt
 from statistics import fmean, median
 from typing import Final
 
@@ -23,7 +23,23 @@ def pooled_paces(
 ) -> Paces:
     """Of the answers for a road at any hour, and for its class in its zone."""
     curves = [said.hours for said in kind if said.hours and len(said.hours) == HOURS]
-    return Paces(*_pooled(road), *_pooled(kind), _hour(curves, slot), _hour(curves, nearby_slot))
+    hours = _hour(curves, slot), _hour(curves, nearby_slot)
+    spreads, busy = (_spread(road), _spread(kind)), (_busy(road), _busy(kind))
+    return Paces(*_pooled(road), *_pooled(kind), *hours, *spreads, *busy)
+
+
+def _weights(answers: Sequence[Estimate]) -> list[int]:
+    return [min(max(said.count, 1), _MOST_SAY) for said in answers]
+
+
+def _spread(answers: Sequence[Estimate]) -> int | None:
+    variances = [min(said.variance, 1.0) if said.variance > 0 else 0.0 for said in answers]
+    return round(100 * sqrt(fmean(variances, _weights(answers)))) if answers else None
+
+
+def _busy(answers: Sequence[Estimate]) -> int:
+    levels = [min(max(said.busy, 0), 100) for said in answers]
+    return round(fmean(levels, _weights(answers))) if answers else 0
 
 
 def _hour(curves: list[bytes], slot: int) -> int | None:
@@ -35,7 +51,7 @@ def _pooled(answers: Sequence[Estimate]) -> tuple[int, int]:
     if not answers:
         return 0, 0
     paces = [min(max(log(said.seconds) - log(PER), -_SLOWEST), _SLOWEST) for said in answers]
-    weights, middle = [min(max(said.count, 1), _MOST_SAY) for said in answers], median(paces)
+    weights, middle = _weights(answers), median(paces)
     held = [min(max(pace, middle - _FURTHEST), middle + _FURTHEST) for pace in paces]
     return round(100 * fmean(held, weights)), min(sum(weights), _MOST_TRIPS)
 

@@ -1,13 +1,15 @@
 """An app's route as roads of the network's present map, and the way back to the app's own legs."""
 
 from itertools import groupby
+from math import fsum
 from typing import Final, NamedTuple, Self, get_args
 
 from msgspec.structs import replace
 
 from hivewise.api.replies import Leg, RestsOn, Trip
 from hivewise.matching.routes import Planned
-from hivewise.model.citymap import Segment
+from hivewise.model.citymap import TOUCHING_M, CityMap, Segment
+from hivewise.model.lines import between_m
 from hivewise.node.ids import AppIds
 from hivewise.node.runtime.desk import invalid
 
@@ -17,6 +19,8 @@ _NO_ROAD: Final = 1 << 63
 """Ids from here on are on no map, so a leg with one is never asked of the network."""
 _AGAIN: Final = _NO_ROAD + (1 << 32)
 """Those from here on stand for a road that is driven again."""
+_DETOUR: Final = 1.3
+"""By road, over the straight line, as is usual in a city."""
 _FINEST_FIRST: Final = get_args(RestsOn)
 
 
@@ -56,18 +60,34 @@ class Passage:
         self._note_turns()
 
     @classmethod
+    def over(cls, ids: AppIds, route: list[int]) -> Self:
+        """Where a road does not begin at the end of the one before, the way between is guessed."""
+        passage = cls(ids, route)
+        roads, firsts = passage._as_mapped(), {parts[0][0] for parts in passage._parts} - {0}
+        passage._add_off_map(fsum([_hole_m(ids.city, roads[n - 1], roads[n]) for n in firsts]))
+        return passage
+
+    @classmethod
     def along(cls, ids: AppIds, planned: Planned) -> Self:
-        """What a line covers off the map is one more road, at the others' mean free-flow speed."""
         passage = cls(ids, planned.segments)
         for parts, share in zip(passage._parts, planned.shares, strict=True):
             passage.shares |= {place: share for place, _ in parts if share < 1}
-        if (metres := round(planned.off_map_m, 1)) > 0:
-            roads, passage._off_map_m = passage.roads, metres
-            pace = sum(r.free_flow_s for r in roads) / (sum(r.length_m for r in roads) or 1.0)
-            roads.append(
-                Segment(_NO_ROAD + len(planned.segments), 0, 0, 0, 0, metres, metres * pace)
-            )
+        passage._add_off_map(planned.off_map_m)
         return passage
+
+    def _add_off_map(self, metres: float) -> None:
+        """All that follows no road is one more road, at the others' mean free-flow speed."""
+        if (metres := round(metres, 1)) > 0:
+            roads, self._off_map_m = self.roads, metres
+            pace = sum(r.free_flow_s for r in roads) / (sum(r.length_m for r in roads) or 1.0)
+            roads.append(Segment(_NO_ROAD + len(self._route), 0, 0, 0, 0, metres, metres * pace))
+
+    def _as_mapped(self) -> list[Segment]:
+        """With their own ids, also where they are driven again."""
+        return [
+            replace(road, segment=self.turns[road.segment][0]) if road.segment >= _AGAIN else road
+            for road in self.roads
+        ]
 
     def _note_turns(self) -> None:
         """A road that the route leaves in a second way goes by another id there."""
@@ -138,6 +158,19 @@ class Passage:
             high_s=sum(leg.high_s * share for leg, share in legs),
             reply=reply,
         )
+
+
+def _hole_m(city: CityMap, road: Segment, onward: Segment) -> float:
+    """How far it may be from the end of one to the start of the other, or 0 if they meet."""
+    if road.to_node == onward.from_node or max(road.segment, onward.segment) >= _NO_ROAD:
+        return 0.0
+    if city.lines:
+        end, start = city.lines[road.segment].points()[-1], city.lines[onward.segment].points()[0]
+        metres = between_m(end, start)
+        return _DETOUR * metres if metres > TOUCHING_M else 0.0
+    # A CSV has only their midpoints, so this is the least that it can be.
+    metres = city.distance_m(road, onward.x, onward.y) - (road.length_m + onward.length_m) / 2
+    return max(_DETOUR * metres, TOUCHING_M)
 
 
 def _stand_in(road: Segment, share: float, leg: int) -> Segment:

@@ -4,6 +4,7 @@ import datetime as dt
 import time
 from collections.abc import Callable, Sequence
 from functools import partial
+from itertools import groupby
 from typing import Any, Final
 
 import msgspec
@@ -11,6 +12,7 @@ from msgspec.structs import replace
 
 from hivewise.api.encoding import encode
 from hivewise.api.errors import BadRequest, Unavailable
+from hivewise.api.hours import LAP, lap_of
 from hivewise.api.questions import (
     MAX_LEGS,
     MAX_LEGS_IN_ALL,
@@ -23,7 +25,7 @@ from hivewise.api.trips import AskAll, ask_arrival, ask_trip, dates_of
 from hivewise.api.when import When
 from hivewise.matching.routes import match_line
 from hivewise.model.calendar import Calendar
-from hivewise.model.context import Context
+from hivewise.model.context import SLOT_BITS, Context
 from hivewise.node.http.deadline import Deadline
 from hivewise.node.runtime.desk import Batch, Desk, Turns
 from hivewise.node.runtime.passage import Passage
@@ -48,14 +50,14 @@ async def plan(
     passage = await _passage(desk, route, ends)
     roads, tries = passage.roads, 1 + len(when.also_at) if route.time else _ARRIVAL_TRIES
     async with desk.workload.admit(len(roads), tries, ends) as job:
-        date_of = partial(when.date_of, calendar)
-        ask = partial(_ask_all, desk, job, route, arrived, by_rider, date_of, passage.turns)
+        ask = partial(_ask_all, desk, job, route, arrived, by_rider, when.date_of, passage.turns)
         work = partial(ask_trip, also_at=when.also_at) if route.time else partial(ask_arrival)
         try:
             trip = await work(
                 roads, when.time, route.weather, partial(_ask_once, ask, heard), calendar,
                 calendar.clock, pause=job.pause, mode=route.mode,
                 marks_stops=ids.city.marks_stops, shares=passage.shares, present_s=time.time(),
+                first_hour=when.first_hour,
             )  # fmt: skip
         except OverflowError:
             raise BadRequest("the trip must lie within the years 1 to 9999") from None
@@ -91,7 +93,7 @@ async def _passage(desk: Desk, route: Route, ends: float) -> Passage:
         raise BadRequest(f"segments times departures may be {MAX_LEGS_IN_ALL}, not {legs}")
     if not all(ids.is_open(id) for id in segments):
         desk.on_strange_road()
-    return Passage.along(ids, planned) if planned else Passage(ids, segments)
+    return Passage.along(ids, planned) if planned else Passage.over(ids, segments)
 
 
 def _agree_on(trip: Trip, one: Calendar, other: Calendar) -> bool:
@@ -112,9 +114,12 @@ async def _ask_all(
 ) -> dict[Context, Reply]:  # fmt: skip
     deadline = Deadline(desk.driver, arrived - job.will_ask(len(contexts)), route.allowed_ms)
     batch = Batch(desk, deadline, route.hop_limit, by_rider, route.explain)
-    for start in range(0, len(contexts), CONTEXTS_A_TURN):
-        batch.ask(contexts[start : start + CONTEXTS_A_TURN], date_of, turns)
-        await job.pause()
+    for lap, on_lap in groupby(sorted(contexts, key=lap_of), lap_of):
+        some, added = list(on_lap), lap * LAP >> SLOT_BITS
+        named = {id + added: turn for id, turn in turns.items()} if lap else turns
+        for start in range(0, len(some), CONTEXTS_A_TURN):
+            batch.ask(some[start : start + CONTEXTS_A_TURN], date_of, named)
+            await job.pause()
     job.working = False
     replies = await batch.replies()
     await job.resume()

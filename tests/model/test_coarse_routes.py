@@ -1,0 +1,63 @@
+"""Routes on coarse answers: their spread is learned, and a rush stays in its own hours."""
+
+import datetime as dt
+from random import Random
+from statistics import fmean, median
+
+import pytest
+
+from bench.model.coarse import CoarseOracle
+from hivewise.api.trips import ask_trip
+from hivewise.model.citymap import CityMap, Segment
+from hivewise.model.context import context_of, slot_of
+from hivewise.model.paces import pace_of
+from hivewise.model.publishing import Model
+
+MONDAY = dt.date(2027, 1, 4)
+ROADS = [Segment(n, n, n + 1, 100 * n, 0, 120, 9) for n in range(40)]
+CITY = CityMap(ROADS)
+
+
+async def asked(trips, hours):
+    """A route of 40 roads at each of the hours. `trips` are a box's roads, hours and seconds."""
+    samples = [
+        (context_of(road, slot_of("weekday", hour, "clear")), day, s, True, False, None)
+        for n, (road, hour, s) in enumerate(trips)
+        for day in [MONDAY.toordinal() - 3 - n % 5]
+    ]
+    oracle = CoarseOracle(CITY, [(Model.from_history(samples, MONDAY, roads=CITY.segments), True)])
+    times = [dt.datetime.combine(MONDAY, dt.time(hour, 20)) for hour in hours]
+    return [await ask_trip(ROADS, t, "clear", oracle.with_coarse, marks_stops=True) for t in times]
+
+
+@pytest.mark.parametrize("waiting", [0, 0.1, 0.25, 0.4])
+async def test_a_route_is_on_time_nine_days_in_ten_however_its_roads_trips_spread(waiting):
+    random = Random(1)
+
+    def drive():
+        pace = random.lognormvariate(0, 0.1)
+        moving_s = [10.8 * pace * random.lognormvariate(0, 0.15) for _ in range(40)]
+        return [s + (random.random() < waiting) * random.uniform(10, 40) for s in moving_s]
+
+    hours = 6, 9, 10, 11, 12, 13, 14, 15, 18, 19, 20, 21
+    trips = [(road, hour, s) for hour in hours for road, s in enumerate(drive())]
+    said, later_s = await asked(trips, hours[1:-1]), [sum(drive()) for _ in range(300)]
+    assert {leg.rests_on for trip in said for leg in trip.legs} == {"road"}
+    assert fmean(seconds > trip.high_s for trip in said for seconds in later_s) < 0.13
+    # Roads whose trips agree must not get the interval of those whose trips do not.
+    assert fmean(trip.high_s for trip in said) < (1.2 + waiting * 1.2) * median(later_s)
+
+
+@pytest.mark.parametrize("hours", [[7] * 6, [7, 8, 17], [12] * 6, [10, 12, 14]])
+async def test_a_jam_in_busy_hours_slows_neither_its_road_nor_like_ones_at_night(hours):
+    trips = [(road, hour, 45 + n) for road in range(0, 40, 2) for n, hour in enumerate(hours)]
+    night, busy = await asked(trips, [3, hours[0]])
+    assert max(leg.seconds for leg in night.legs) < 1.3 * 9
+    usual_s = 9 * pace_of(slot_of("weekday", hours[0], "clear"))
+    assert min(leg.seconds for leg in busy.legs[::2]) > 2 * usual_s
+
+
+async def test_a_road_that_is_slow_at_night_too_stays_so():
+    trips = [(road, hour, 45) for road in range(40) for hour in (1, 7, 12)]
+    [night] = await asked(trips, [3])
+    assert min(leg.seconds for leg in night.legs) > 3 * 9
