@@ -158,15 +158,15 @@ class Stream(Frames):
             self._unsent = []
         self._unsent.append(DATA_FRAME.pack(kind, length, number, int(now * 1000) & 0xFFFF) + chunk)
 
-    def _acknowledged(self, following: int, early: int) -> int:
-        """Returns how many more bytes have arrived."""
-        flight, arrived = self._flight or {}, 0
+    def _acknowledged(self, following: int, early: int) -> bool:
+        """Returns whether nothing is left in flight."""
+        flight = self._flight or {}
         for number in list(flight):
             if number < following or early >> number - following & 1:
-                arrived += len(flight.pop(number)[1])
+                del flight[number]
         self._acked = min(flight) if flight else self._numbered
         self._flight = flight or None
-        return arrived
+        return not flight
 
     def _on_data(self, payload: bytes, start: int, end: int) -> None:
         kind, _, number, stamp = DATA_FRAME.unpack_from(payload, start)
