@@ -36,7 +36,7 @@ erases that follow a start. A step that falls evenly over a lease needs so much 
 **What is left.** No design can tell once the forgotten record has lapsed, which is within a lease: the phone and every box are then as if
 it had been switched off. Nor can it while the phone is offline, but it then serves nobody. A box stops sharing when a fellow shows that its disk has taken more writes than it knows of, which took under 3 s in `tests/deposits/test_lost_disks.py`.
 It shares for good if no fellow that met the later disk is in reach.
-An image from before the phone's first receipt has no witness. After that one, a narrower erase, a private area, `share=False` and a suspension still miss the zones that only the forgotten run knew. So does any erase for a zone that is not yet on the phone's map.
+An image in which the phone has no receipted answers has no witness. After that one, a narrower erase, a private area, `share=False` and a suspension still miss the zones that only the forgotten run knew. So does any erase for a zone that is not yet on the phone's map.
 Riders give those controls daily, and a sweep at each would leave up to 160,000 withdrawals on a map of 20,000 zones.
 The step also misses an erase within 4 s of the image, two starts whose times since the image differ by under 0.4%, and half of the cases in which the image's row had no receipt.
 
