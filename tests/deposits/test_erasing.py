@@ -23,7 +23,7 @@ def answer(random, segment):
     """All have the same confidence and count. Each has a version of its own to search for."""
     said = figures(random.randint(20, 200), 0.8)
     said = replace(said, low_s=10.0, high_s=400.0, entropy=0.5)
-    return Item(segment, random.choice([8, 300]), random.getrandbits(53), said, 739_998)
+    return Item(segment, random.choice([8, 300]), random.getrandbits(53), said, 740_003)
 
 
 def row_of(number, items, coming=()):

@@ -19,7 +19,7 @@ from tests.deposits.town import ROAD, Town
 from tests.sim.town import tell
 
 pytestmark = pytest.mark.source
-DAY = 739_998
+DAY = 740_003
 
 
 def counting(monkeypatch, owner, name, count):
@@ -45,6 +45,21 @@ def test_a_change_to_a_large_deposit_decodes_none_again_and_moves_only_its_own_r
     table.for_disk(table.put(pack(Record(1, "~ann", b"", 2, items)), 1000.0))
     assert work == {"rows": 1}
     assert table.offer_by("~ann", context_of(1, 50)).answer.version == 2
+
+
+def test_a_rider_who_has_just_driven_a_popular_road_changes_with_no_look_at_the_rest(monkeypatch):
+    table, looks = Table(1, Standing(0.0, True), 4), []
+
+    def deposit(rider, seconds, day):
+        item = Item(7, 1, day, figures(seconds, 0.9 - rider / 1000), day)
+        table.for_disk(table.put(pack(Record(1, f"~{rider}", b"", day, [item])), 1000.0))
+
+    for rider in range(300):
+        deposit(rider, 55 + rider % 11, DAY)
+    deposit(200, 60, DAY + 1)
+    counting(monkeypatch, packing, "times_at", lambda *_: looks.append(1))
+    deposit(200, 61, DAY + 2)
+    assert len(looks) == 1
 
 
 @pytest.mark.parametrize("seed", range(10))

@@ -41,13 +41,18 @@ def _leader(every: list[Glance]) -> Glance:
     return best
 
 
-def _extremes(every: list[Glance]) -> list[Glance]:
-    """The leader, and the slowest, the quickest and the newest. No other can change the result."""
+def _furthest(every: list[Glance]) -> list[Glance]:
+    """The leader, the slowest and the quickest. No other can make a row contested."""
     slowest = sorted(every, key=lambda one: -one.most_s)[: STEP + 1]
     quickest = sorted(every, key=lambda one: one.least_s)[: STEP + 1]
+    return [_leader(every), *slowest, *quickest]
+
+
+def _extremes(every: list[Glance]) -> list[Glance]:
+    """With the newest, who decide the shared day."""
     exact = [one for one in every if one.day > blurred(one.day)]
     newest = sorted(exact, key=lambda one: -one.day)[:STEP]
-    return list(dict.fromkeys([_leader(every), *slowest, *quickest, *newest]))
+    return list(dict.fromkeys([*_furthest(every), *newest]))
 
 
 @mypyc_attr(acyclic=True)
@@ -58,7 +63,7 @@ class Dating:
         self.contested = False
         self._least_s, self._most_s, self._shared_day = inf, 0.0, 0
         self._kept: list[Glance] | None = None
-        """The offers that can change the result, or None once one of them has gone."""
+        """The offers that can change the result, or None once one of the furthest has gone."""
         hide(self)
         self._judge(glances)
 
@@ -97,8 +102,12 @@ class Dating:
             self._kept = None
 
     def remove(self, held: Held) -> None:
-        if self._kept is not None and any(one.held is held for one in self._kept):
-            self._kept = None
+        """One of the newest goes with no search for another. The shared day never goes back."""
+        if (kept := self._kept) is not None and any(one.held is held for one in kept):
+            if any(one.held is held for one in _furthest(kept)):
+                self._kept = None
+            else:
+                kept[:] = [one for one in kept if one.held is not held]
 
     def on_disk(self, day: int) -> int:
         """Where all agree, the newest keep one day between them, and the rest their period.
