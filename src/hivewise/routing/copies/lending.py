@@ -27,6 +27,8 @@ _TIERS: Final = 12, 6, 3, 2
 """Contexts with so many experts draw most of the questions, so every zone's are sent first."""
 _BATCH: Final = 800
 """About so many replies are made in one tick, and a quarter of that is sent in one message."""
+_RANKED: Final = 4000
+"""Offers that one making may rank. The other contexts are left out until the next."""
 _BACKLOG_BYTES: Final = 30_000
 _BEAT_S: Final = 0.2
 """The least time between two messages to a borrower, or two makings of a zone's replies."""
@@ -131,6 +133,13 @@ class Lending:
             expert.leads, expert.lent = 0, {}
         now, table, before = self._agenda.now, lent.table, lent.made_in
         lent.made_in = table.generation, table.standing.vouches(self._hearing, now)
+        room, has_all = _RANKED, True
+        for key in list(keys):
+            if (work := table.work_to_rank(key[0])) <= room:
+                room -= work
+            else:
+                del keys[key]
+                has_all = False
         for key in [*keys, *[key for key in old if key not in keys]]:
             is_same = before == lent.made_in and key in keys and key in old and old[key][2].reply
             if is_same and all(offer.deposited for offer in table.ranking(key[0], now)):
@@ -150,7 +159,7 @@ class Lending:
             elif key not in old and ready.reply is not None:
                 offers = lent.table.offer_count(key[0])
                 old[key] = lent.changes, sum([offers < least for least in _TIERS]), ready
-        lent.made_at, lent.made_from = self._agenda.now, self._sources(lent)
+        lent.made_at, lent.made_from = self._agenda.now, self._sources(lent) if has_all else None
 
     def _has_heard(self, lent: _Lent, context: int, earlier: dict[Held, Watched]) -> bool:
         """Whether the keeper would ask no live expert before it replied. It notes them all."""
