@@ -47,7 +47,7 @@ def work(town, monkeypatch):
         counts[table, town.now, method] += len(held.record.items) + len(held.record.offers)
         return method(table, held, *more)
 
-    for name in "_index", "_unindex", "for_disk":
+    for name in "_index", "_unindex", "for_disk", "pass_midnight":
         monkeypatch.setattr(Table, name, partialmethod(counted, getattr(Table, name)))
     return counts
 

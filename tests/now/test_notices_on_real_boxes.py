@@ -110,6 +110,7 @@ async def test_it_is_beside_an_answer_from_trips_that_the_rider_withholds(town, 
 
     reply = await eventually(told)
     assert (reply.node, reply.reason, reply.vouched_by) == ("cat", "notice", None)
+    assert reply.best_confidence == reply.confidence
 
 
 @pytest.mark.long
