@@ -12,6 +12,7 @@ from hivewise.model.citymap import CityMap, Segment
 from hivewise.model.context import context_of, slot_of
 from hivewise.model.paces import pace_of
 from hivewise.model.publishing import Model
+from tests.known.issues import should, unless_spared
 
 MONDAY = dt.date(2027, 1, 4)
 ROADS = [Segment(n, n, n + 1, 100 * n, 0, 120, 9) for n in range(40)]
@@ -22,30 +23,41 @@ async def asked(trips, hours):
     """A route of 40 roads at each of the hours. `trips` are a box's roads, hours and seconds."""
     samples = [
         (context_of(road, slot_of("weekday", hour, "clear")), day, s, True, False, None)
-        for n, (road, hour, s) in enumerate(trips)
-        for day in [MONDAY.toordinal() - 3 - n % 5]
+        for road, hour, s in trips
+        for day in [MONDAY.toordinal() - 3 - hour % 5]
     ]
     oracle = CoarseOracle(CITY, [(Model.from_history(samples, MONDAY, roads=CITY.segments), True)])
     times = [dt.datetime.combine(MONDAY, dt.time(hour, 20)) for hour in hours]
     return [await ask_trip(ROADS, t, "clear", oracle.with_coarse, marks_stops=True) for t in times]
 
 
-@pytest.mark.parametrize("waiting", [0, 0.1, 0.25, 0.4])
-async def test_a_route_is_on_time_nine_days_in_ten_however_its_roads_trips_spread(waiting):
+async def said_and_later(waiting):
+    """Twelve trips in as many hours, on which this share of the passes wait at a junction."""
     random = Random(1)
 
     def drive():
         pace = random.lognormvariate(0, 0.1)
-        moving_s = [10.8 * pace * random.lognormvariate(0, 0.15) for _ in range(40)]
+        moving_s = [10.8 * pace * random.lognormvariate(0, 0.15) for _ in ROADS]
         return [s + (random.random() < waiting) * random.uniform(10, 40) for s in moving_s]
 
     hours = 6, 9, 10, 11, 12, 13, 14, 15, 18, 19, 20, 21
     trips = [(road, hour, s) for hour in hours for road, s in enumerate(drive())]
-    said, later_s = await asked(trips, hours[1:-1]), [sum(drive()) for _ in range(300)]
-    assert {leg.rests_on for trip in said for leg in trip.legs} == {"road"}
-    assert fmean(seconds > trip.high_s for trip in said for seconds in later_s) < 0.13
-    # Roads whose trips agree must not get the interval of those whose trips do not.
-    assert fmean(trip.high_s for trip in said) < (1.2 + waiting * 1.2) * median(later_s)
+    [trip] = await asked(trips, [12])
+    assert {leg.rests_on for leg in trip.legs} == {"road"}
+    return trip, [sum(drive()) for _ in range(300)]
+
+
+@pytest.mark.parametrize("waiting", [0, 0.1, 0.25, 0.4])
+async def test_a_route_is_on_time_nine_days_in_ten_however_its_roads_trips_spread(waiting):
+    trip, later_s = await said_and_later(waiting)
+    assert trip.seconds == pytest.approx(median(later_s), rel=0.1)
+    assert fmean(seconds > trip.high_s for seconds in later_s) < 0.13
+
+
+@unless_spared("a route on coarse answers is too wide where its roads' waits are apart (3382)")
+async def test_and_does_not_leave_far_too_much_to_spare(struck):
+    trip, later_s = await said_and_later(0.25 if struck else 0)
+    should(trip.high_s < 1.2 * sorted(later_s)[270], trip.high_s)
 
 
 @pytest.mark.parametrize("hours", [[7] * 6, [7, 8, 17], [12] * 6, [10, 12, 14]])

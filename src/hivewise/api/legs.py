@@ -26,7 +26,7 @@ _ROAD_DEVIATION: Final = 0.2  # if a keeper of 0.9.0 has not said how its trips 
 # Times a coarse leg's spread: how much is left of the allowance for a guess from the map alone.
 # That is most if the hour's pace is still the rule of thumb's. See journal/spread.md.
 _DOUBT_IN_A_KNOWN_HOUR: Final = 0.5
-_DOUBT_IN_ANOTHER: Final = 1.7
+_DOUBT_IN_ANOTHER: Final = 1.5
 _SLOW_AT_ANY_HOUR: Final = 0.25
 """In log time. What a busier hour shows beyond this may all be congestion."""
 _QUIETER: Final = math.log(DAY_PACE / NIGHT_PACE)

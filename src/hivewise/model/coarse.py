@@ -13,7 +13,7 @@ from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterable
 from itertools import chain
-from math import log, pow
+from math import exp, log, pow
 from typing import Final, NamedTuple
 
 from msgspec.structs import replace
@@ -40,6 +40,7 @@ from hivewise.model.posterior import STEP, USUAL_SPREAD, Evidence
 from hivewise.model.publishing import Model, Publication
 from hivewise.model.rhythm import Rhythm, Sample, sample_of
 from hivewise.model.rounding import COUNTS
+from hivewise.model.sifting import FAR
 from hivewise.model.stops import expected_on, mean_s
 from hivewise.model.threes import Waiting, by_the_hour, in_threes, is_few, waiting_on
 
@@ -171,7 +172,7 @@ class Coarse:
         if len(taken) >= STEP and not parts and len(few) == len(cells):
             trips = sorted([(day, pace) for day, _, pace in _paces(road, taken)])
             evidence = evidence_of(trips, len(trips) + 1)
-            variance = _on_grid(evidence.squares / evidence.freedom, _ROAD_VARIANCES)
+            variance = _on_grid(_variance(evidence, [pace for _, pace in trips]), _ROAD_VARIANCES)
             busy = min([busy_of(context & SLOT_MASK) for _, context, _ in taken])
             said = _rounded(evidence.mean, len(trips), variance, busy, _ONE_TRIP)
             whole = _part(said, PER, road, busy)
@@ -199,6 +200,12 @@ class Coarse:
 def _paces(road: Segment, trips: Iterable[Waiting]) -> list[tuple[int, int, float]]:
     """Each one's day, slot and log pace."""
     return [(day, c & SLOT_MASK, value - log(_usual_s(road, c))) for day, c, value in trips]
+
+
+def _variance(evidence: Evidence, paces: list[float]) -> float:
+    """At least that of a log-normal with their mean time, which is what a route adds up."""
+    times = [exp(min(pace - evidence.mean, FAR)) for pace in paces]
+    return max(evidence.squares / evidence.freedom, 2 * log(sum(times) / len(times)))
 
 
 def _on_grid(variance: float, ratio: float) -> float:
