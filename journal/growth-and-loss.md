@@ -34,7 +34,7 @@ To give a zone up cannot be made harmless, since a lost disk may have held an er
 ## The checks
 
 Every schedule now ends with a look at the boxes' tables. A zone must be whole unless half of its keepers' disks are gone, by some list, and no such zone may have been given up.
-Where the last calm outlasts the 130 s of labels, no answer in its last 15 s may have one. That reads the run's end and changes no packet, so every earlier seed plays as before.
+Where the last calm outlasts the 130 s of labels, no reply in its last 15 s may say `catching_up`. At first any label counted, but in seed 24019 `expert_lost` rightly outlasted the calm. That reads the run's end and changes no packet, so every earlier seed plays as before.
 
 60 new schedules, from 26000, have lists that come up to 50 s before their boxes, or lost disks and a `ca lost` that arrives in a power cut. They take 8 to 10 s each, uncompiled, and all pass.
 With the rules of 0.9.0 put back, 3 of the first 20 end with stuck zones and labels, and 3 give up sound zones.

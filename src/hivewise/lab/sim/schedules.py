@@ -349,9 +349,15 @@ class Schedule:
             wrong.append(f"unrecovered: {good} good answers to the last {answerable} questions")
         ending = msgspec.json.decode((run / _ENDING).read_bytes(), type=Ending)
         must_end = self.calm_s >= CALM_S + TRUST_S and not ending.may_label
-        if must_end and (labelled := sum(seconds["degraded"][last])):
-            wrong.append(f"still_labelled: {labelled} answers, long after the last fault")
+        if must_end and (labelled := self._labelled_at_end(run)):
+            wrong.append(f"still_labelled: {labelled} replies, long after the last fault")
         return Verdict(wrong + ending.wrong, known)
+
+    def _labelled_at_end(self, run: Path) -> int:
+        """Other labels may rightly last, such as that of an expert who is gone for good."""
+        replies = Run(run).read("replies.csv", {}, {"replied_s": float, "reason": str})
+        late = replies.filter(replies["replied_s"] > self.seconds - CALM_S / 2)
+        return int((late["reason"] == "catching_up").sum())
 
     def _unheard_of(self) -> list[Event]:
         return [*self.unknown_ways(), *self.mute_phones(beside_a_box=True)]
