@@ -56,7 +56,7 @@ It mends all four false words, and is not shipped. Every network would lose its 
 And a true word would break the promise that a receipt is due in 10 s. A longer T eases the first and worsens the second.
 
 **To refuse the flag only where the struck boxes could be a quorum does not work.** The second row strikes a quarter, or a third, and the erased answer returns. The struck boxes need only complete a quorum with others beside them.
-The flag hastens a receipt only when over a third of a list are missing, and those are a quorum if they run. So it is unsafe just when it is of use, and a safe refusal would delete it. A quorum of over half was not built.
+The flag hastens a receipt only when over a third of a list are missing, and those are a quorum if they run. So it is unsafe just when it is of use, and a safe refusal would delete it. A quorum of over half was built later, as told below.
 
 **What any design must give up.** Take any run R in which this bug shows. A cut has sides N and F, the operator strikes boxes of F, and a phone in N erases. It runs for 10 s in reach of two thirds of the new list, and of half of the zone's keepers.
 
@@ -78,5 +78,18 @@ One more design was weighed on paper. A phone could go without a receipt until i
 
 **A later reader's verdict.** The three choices hold as a trade-off, for a side F that hears nothing from N. They leave out a list of over 100 boxes at which a phone that knows of the strike calls F: its inputs then differ from run 2, and it still serves.
 The second design keeps every promise, and costs nothing until boxes die. That of limit 85 would label a sound network for ever. So this is a choice, and stays open.
+
+**A second attempt: a quorum of over half.** It is in the commit "Try a quorum of over half against a false word that boxes are off", and the next deletes it. Each row is one simulated story.
+
+| Story | Shipped | The attempt |
+| --- | --- | --- |
+| False word: 1 of 2 cut off and struck, or 2 of 4 and 1, or 3 of 6 and 2 | Receipt in at most 6 s, and the erased answer has no label | The same receipt, and it has a label |
+| False word: 2 of 3 cut off and struck | Receipt in 1 s, and no label | The same |
+| No flag: 1 of 3 dead. A sleeper's answer is asked 60 times in 10 minutes. | 60 with no label | The same |
+| The same with 1 of 2, 2 of 4 or 3 of 6 dead | 60 with no label | 17 labelled, and then 43 without it |
+
+Unlike the first attempt it delays no receipt. But it leaves the bug whenever the struck side is the larger, and in a network of two boxes one death would label every answer and lose every sleeper.
+That breaks the promise that over a third of the boxes go on vouching, in an ordinary fault, to guard against a false word. So it is not shipped.
+To have phones carry the strike on a list of over 100 boxes was not built. It would send every phone that list, and still leave any side that no such phone reaches.
 
 **Test.** `tests/deposits/test_remembered_lists.py::test_a_phone_tells_a_box_that_is_cut_off_only_that_it_was_struck`. `tests/known/test_keepers_limits.py::test_an_erase_holds_though_a_box_that_is_said_to_be_off_is_only_cut_off` is expected to fail.
