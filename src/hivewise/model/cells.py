@@ -325,8 +325,9 @@ def _turns(
     every = [made_on(days, trips_of(history, mask, place)) for place in range(max(places) + 1)]
     now, earlier = counted_apart(every), _behind_figures(before)
     return [
-        (every[place], trips if _is_apart(trips, earlier) else was.get(place, []))
+        (every[place], _held(old, trips) if _is_apart(trips, earlier) else old)
         for place, trips in enumerate(now)
+        for old in [was.get(place, [])]
     ]
 
 
@@ -340,22 +341,30 @@ def _behind_figures(cell: Cell) -> list[list[Trip]]:
 
 def _remembered(before: Cell) -> tuple[bytes, ...]:
     """The latest that are of few trips, or that a waiting turn is within a step of."""
+    turns = [trips_of(trips) for trips in before.turns]
     kept = [
         packed(trips)
         for trips in reversed(_behind_figures(before))
-        if len(trips) <= _FEW_TRIPS or not may_show(trips, before.turns)
+        if len(trips) <= _FEW_TRIPS or any(_is_near(one, trips) for one in turns)
     ]
     return tuple(dict.fromkeys(kept))[:_REMEMBERED][::-1]
 
 
 def may_show(trips: list[Trip], earlier: tuple[bytes, ...]) -> bool:
     """Whether a turn's trips may get figures. They may have waited while nearly the whole."""
-    return all(_held(trips_of(one), trips) == trips for one in earlier)
+    return not any(_is_near(trips_of(one), trips) for one in earlier)
 
 
 def _is_apart(now: list[Trip], earlier: list[list[Trip]]) -> bool:
     """Whether a step from each of those. A turn's trips may be nearly a day's, or the whole's."""
-    return now in earlier or all(_held(one, now) == now for one in earlier)
+    return now in earlier or not any(_is_near(one, now) for one in earlier)
+
+
+def _is_near(one: list[Trip], other: list[Trip]) -> bool:
+    """Most pairs differ by many trips, and those need not be weighed."""
+    if abs(len(one) - len(other)) >= 2 * STEP or len(set(one) ^ set(other)) >= 2 * STEP:
+        return False
+    return one != other and _held(one, other) != other
 
 
 def _held(was: list[Trip], now: list[Trip]) -> list[Trip]:
