@@ -37,7 +37,7 @@ Wholeness is not proved for the book apart from the tables. That would need its 
 
 ## What was measured
 
-All but the last row is from the simulator.
+The last two rows are from real processes, uncompiled, on a busy machine, once. The one before is from a book alone, and the rest are from the simulator.
 
 | What | Result |
 | --- | --- |
@@ -47,6 +47,8 @@ All but the last row is from the simulator.
 | The same among 150 | 0.13 to 0.25 s. Every box had it after 1.2 to 1.5 s, for 7.7 kB and 4.7 pulls each. Far keepers are sent only their own roads, so books differ in many ways for a moment. |
 | With 50,000 roads | A restart pulls nothing. A box that missed one command is sent under 500 roads, and a wiped one under 55,000. |
 | The worst book, of 100,000 commands for one road each | 78 MB of memory and 8.5 MB of rows. Reading it takes 1.3 s uncompiled, in slices. |
+| Three boxes of 0.9.0 with 4,900 notices and 100 clearings, killed three times during the move | Each then listed the same number. |
+| Those boxes, filled to the limit by commands for 1,000 roads | A median 0.46 s each, and at most 0.74 s. The next was refused in 3 ms. The whole list took 1.4 s. |
 
-The case of the last section, with every holder wiped or down, was tried 19 times on 6 and 12 boxes. In 9 the replies stayed labelled past the lease, and in the other 10 the wiped boxes still added to no quorum, so the run was cut short.
+The case above, with every holder wiped or down, was tried 19 times on 6 and 12 boxes. In 9 the replies stayed labelled past the lease, and in the other 10 the wiped boxes still added to no quorum, so the run was cut short.
 Nothing was run with over 150 boxes.

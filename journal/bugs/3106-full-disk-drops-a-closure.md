@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `test_a_full_disk_leaves_the_last_notice_that_it_took` in `tests/deposits/test_box_shelf.py`.
+**Test.** `test_a_full_disk_leaves_the_last_notice_that_it_took` in `tests/deposits/test_box_shelf.py`. The tester's script no longer fills the disk, since its 40 roads fit in the file's last page. It passes once its command is repeated until one fails.
