@@ -7,8 +7,11 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
+from hivewise.model.context import context_of
 from hivewise.routing.greetings import encode
 from hivewise.routing.hub.messages import PROTOCOL, Annals
+from hivewise.routing.hub.storage.sliced_work import SLICE
+from hivewise.routing.hub.storage.table import Table
 from hivewise.routing.peer import Peer
 from hivewise.routing.ring import Seating
 from hivewise.routing.saved import ANNALS, read
@@ -87,3 +90,15 @@ def test_an_erase_holds_though_a_box_that_is_said_to_be_off_is_only_cut_off(stru
     town.run(30)
     has_receipt = town.status("ann").shared_s is None
     should(not (has_receipt and town.says("f1") == ("ann", None)), "it vouches for the answer")
+
+
+@known_issue("3300, a large record is filed in one turn")
+@pytest.mark.source
+def test_no_turn_files_all_of_a_large_record(monkeypatch):
+    town, turns, row_for = Town(1, links="none"), Counter(), Table._row
+    monkeypatch.setattr(Table, "_row", lambda *given: turns.update([town.now]) or row_for(*given))
+    known = [context_of(road, slot) for road in (6, 7, 22, 23) for slot in range(750)]
+    town.publish("ann", dict.fromkeys(known, 0.8))
+    town.run(5)
+    assert turns.total() >= len(known)
+    should(max(turns.values()) <= 2 * SLICE, f"{max(turns.values())} answers in one turn")
