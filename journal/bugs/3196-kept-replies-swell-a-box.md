@@ -12,6 +12,6 @@
 
 **Cost.** A box whose questions spread over more contexts makes more of its replies anew.
 
-**What failed.** With 40,000 replies the box reached 169 MB. Each takes 1.6 KB in a compiled node, twice what the source's objects add up to.
+**What failed.** With 40,000 replies the box reached 169 MB. A first guess was that each took 1.6 KB. It takes 0.8 KB, and the rest is the map's own bounded cache of the roads that have been looked up.
 
 **Test.** `test_all_of_a_boxs_zones_share_one_budget_of_replies` and `test_an_asker_remembers_no_refusal_and_forgets_answers_a_few_at_a_time` in `tests/deposits/test_growth.py`.
