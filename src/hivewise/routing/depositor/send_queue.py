@@ -41,7 +41,8 @@ def room_on(link: Link) -> int:
     least = _UNMEASURED_BYTES if link.resend_s < _QUEUED_S else _UNMEASURED_BYTES // 4
     allowed = max(least, int(2 * link.crossed_bytes))
     room = min(allowed - link.flight_bytes - link.backlog_bytes, BATCH_BYTES)
-    return room if 2 * room >= least and link.backlog_bytes <= _UNMEASURED_BYTES else 0
+    is_enough = room >= min(least // 2, _UNMEASURED_BYTES // 4)  # or batches would be tiny
+    return room if is_enough and link.backlog_bytes <= _UNMEASURED_BYTES else 0
 
 
 class Turn:
