@@ -8,10 +8,10 @@
 
 **Cause.** The ledger held receipts back for 10 s while others were owed, and neither a sleep nor a stop saved them. So each launch sent the same zones.
 
-**Fix.** A sleep and a stop save them. A receipt also waits no longer than a quarter of the time that the run has lasted, so an app that is killed gets on too.
+**Fix.** A sleep and a stop save them. A run's first receipts are also saved at once, and later ones wait a quarter of the time since, so an app that is killed gets on too.
 
 **Cost.** More writes in the first 40 s of a run that has a wide change.
 
-**What failed.** With a wait as long as the run so far, runs of 4 s saved nothing.
+**What failed.** With a wait as long as the run so far, runs of 4 s saved nothing. With a quarter of that, they stuck whenever the first receipts came late.
 
 **Test.** `test_runs_that_are_too_short_for_it_each_keep_their_receipts` in `tests/deposits/test_narrow_links.py`.
