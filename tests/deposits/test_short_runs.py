@@ -55,6 +55,25 @@ def test_short_runs_keep_a_phones_deposits_for_a_fortnight(is_frozen, boxes=3, l
     assert runs <= 14
 
 
+@pytest.mark.sweep(quick_every=10)
+@pytest.mark.parametrize("boxes", [3, 9])
+@pytest.mark.parametrize("after_s", [3, 0.2, 1, 6, 9])
+def test_a_run_just_after_its_keepers_were_wiped_rests_only_with_its_deposit_back(boxes, after_s):
+    town = Town(boxes)
+    town.run(15)
+    town.kill("ann", "bob", *(keepers := town.keepers()))
+    town.run(3)
+    for name in keepers:
+        town.wipe(name)
+    town.run(after_s)
+    town.start("ann")
+    since = town.devices["ann"].agenda.now
+    town.run_until(lambda: (told := town.status("ann")).rest_s and told.viewed_at >= since, 20)
+    town.kill("ann")
+    town.run(5)
+    assert town.ask("f0", ROAD).node == "ann"
+
+
 def locks():
     lines = Path("/proc/locks").read_text().splitlines()
     return {line.split(":")[-1].split()[0] for line in lines}

@@ -78,9 +78,8 @@ def test_a_box_that_was_ready_among_phones_is_ready_again_from_its_backup():
     should_not_show(in_routes(963085), "late_ready")
 
 
-@known_issue("3003, a box ignores the roster of a seed phone that it has dialled")
 def test_two_boxes_that_were_added_in_a_cut_meet_through_a_seed_phone():
-    should_not_show(with_sleep(drawn(962923)), "outdated_deposit", "outdated_pool")
+    assert play(with_sleep(drawn(962923))).wrong == []
 
 
 @known_issue("3021, a box is retired while one is away and the other two are blocked")
