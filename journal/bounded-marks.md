@@ -4,7 +4,7 @@
 
 - A few hundred zones filled the filter, so those keepers labelled every zone ([3154](bugs/3154-a-wide-backlog-labels-other-zones.md)).
 - Nothing said whose backlog it was, so any box that left or started made it count as lost ([3201](bugs/3201-labels-spread-from-a-wiped-box.md)).
-- The keepers were worked out anew at each tick, and sent as six sets of N bits, four times over. In a collapse that was 9% of the boxes' time for the one, and 29% for the other ([902](bugs/902-collapse-does-not-end.md)).
+- The keepers were worked out anew at each tick, and sent as six sets of N bits, four times over. In a collapse that was 9% of the boxes' time for the one, and 29% for the other ([902](bugs/902-collapsed-network-stays-down.md)).
 
 **The rule.** A mark names the zone itself, by its place on the ring, in one of 16,384 arcs. Keepers need not be named, so nothing is worked out for them.
 Beside the zones go the entries that have backlogs, and the hubs that have just started. A backlog is lost when its entry gives it up, or when one of those entries leaves or starts.

@@ -39,7 +39,7 @@ FIELDS = {
     "CheckIn": "level stamp zones live advise roster former stranded is_apart settled is_calm",
     "View": "level stamp seat lease_ms clock_ms list_number kept most_ms steady born_ms absent "
     "needy homes roster gap_ms missing load wait_ms loss voided_ms held account settled "
-    "signed_list",
+    "signed_list holds_back",
     "Elsewhere": "roster",
     "Relayed": "zones",
     "Summary": "bounds shortcuts",
@@ -55,7 +55,7 @@ FIELDS = {
     "Weekdays": "mask own",
     "Lull": "factor is_new",
     "Figures": "seconds low_s high_s confidence count variance entropy stops",
-    "Offered": "segment slot confidence count idle day exits",
+    "Offered": "segment slot confidence count idle day exits version",
     "Receipts": "receipts",
     "Receipt": "zone number safe whole reason highest",
     "Timings": "roads clock_ms",
@@ -73,7 +73,7 @@ FIELDS = {
     "pace_spread divided lull",
     "Step": "node chose expected why ms cause",
     "Now": "seconds vehicles age_ms node exit",
-    "Ask": "id left_ms segment slot query digest claim",
+    "Ask": "id left_ms segment slot query digest claim more",
     "Claim": "query zone attempt",
     "Ping": "id left_ms claim also",
     "Route": "id left_ms common legs askers packs",
@@ -103,7 +103,7 @@ FIELDS = {
     "Given": "is_able has_time stamp held receipts notes",
     "Packed": "items head coming",
     "Answers": "segments entries odd",
-    "Store": "records checked_by",
+    "Store": "records checked_by news",
     "Stored": "held saved unmapped",
     "Pull": "stamp run cursor unsure clock succession handing_over only_clock saves_by met "
     "position until digests origins_version",

@@ -207,3 +207,26 @@ def test_a_phone_with_a_change_does_not_keep_dialling_standbys_that_are_no_hubs(
     town.run(4)
     calls = Counter(to for by, to, one in said if by == dan and isinstance(one, Hello))
     assert 0 < max(calls.values()) <= 3
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("whose", ["ann's", "its own"])
+def test_a_change_reaches_the_boxes_though_the_volunteer_that_took_it_never_does(seed, whose):
+    town = Town(3, seed=seed)
+    relays = [
+        town.phone(name, {SPARE: 0.7 if name == "one" else 0}).name for name in ("one", "two")
+    ]
+    town.run(70)
+    back = town.partition(*town.all_boxes, "cat")
+    join = town.partition("two", "bob")  # so that both step up
+    town.load(["ann", "bob"], [ROAD], 2, 20)
+    join()
+    town.load(["ann", "bob"], [ROAD], 2, 20)
+    assert all(town.status(one).role == "volunteer" for one in relays)
+    name, road = ("ann", ROAD) if whose == "ann's" else ("one", SPARE)
+    town.publish(name, {road: 0})
+    town.run(1)
+    town.kill(*{name, entry_of(town, "ann") if name == "ann" else name})
+    back()
+    town.run(GRACE_S)
+    assert name not in {town.ask(box, road).node for box in town.all_boxes}
