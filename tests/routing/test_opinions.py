@@ -81,3 +81,24 @@ def test_a_dispute_waits_for_the_opinion_that_decides_it():
     story.impair("p0", delay_s=0.08)
     asked = story.ask("f0", ROAD)
     assert (asked.node, asked.outcome.reason) == ("p0", "disputed")
+
+
+@any_seed
+@pytest.mark.source
+def test_an_opinion_that_was_erased_before_its_record_left_is_not_pooled(seed, monkeypatch):
+    story = experts(seed, 0, 1, 1, 63.0)
+    model, shelf = story.models["p0"], story.devices["p0"].router.parts.host.shelf
+    first_version, waiting = model.version, []
+    with monkeypatch.context() as slow_disk:
+        slow_disk.setattr(shelf, "write", lambda *its: waiting.append(its))
+        model.seconds = 70.0
+        story.publish("p0", {ROAD: 0.6})
+        story.ask("asker", ROAD)
+        story.run(0.5)
+        assert story.ask("asker", ROAD).outcome.consensus.seconds > 63
+        model.seconds, model.version = 58.0, first_version - 1  # real ones hash the figures
+        story.publish("p0", {ROAD: 0.6})
+    story.network.call(story.devices["p0"], lambda _: [shelf.write(*its) for its in waiting])
+    story.run(10)
+    assert story.status("p0").settled
+    assert story.ask("asker", ROAD).outcome.consensus.seconds <= 63

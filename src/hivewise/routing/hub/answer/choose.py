@@ -371,9 +371,11 @@ class Consulting:
 
     def _stands(self, table: Table, offer: Offer) -> bool:
         """Whether a live expert's last answer may still be pooled."""
-        now = self._agenda.now
+        now, record = self._agenda.now, offer.held.record
         watched = offer.asked_at > offer.held.failed_at and table.standing.is_whole(now)
-        since, homes = offer.asked_at - GRACE_S, offer.held.record.homes
+        # An answer that is ahead of its record can be erased with no change to the record.
+        watched = watched and offer.digest in (0, record.digest)
+        since, homes = offer.asked_at - GRACE_S, record.homes
         watched = watched and any(self._hearing.was_with(home, since, now, now) for home in homes)
         return watched or now < offer.asked_at + OPINION_S
 
