@@ -18,6 +18,7 @@ from hivewise.node.editions.notices import Notices
 from hivewise.node.runtime import planning
 from hivewise.node.runtime.assembly import serve
 from hivewise.node.runtime.desk import Batch, Desk
+from hivewise.node.store.learn import cache
 from hivewise.routing import rule
 from hivewise.routing.params import GRACE_S
 from hivewise.routing.rpc.calls import Calls
@@ -422,3 +423,34 @@ async def test_an_odd_box_of_four_casts_doubt_only_on_its_own_offers(town, setti
         assert (await ask(box, 1, asked_on)).outcome == "refusal"
         for asker, date in (box, asked_on), (odd, asked_on), (odd, FRIDAY):
             assert (await ask(asker, 1, date)).reason not in (None, "unknown")
+
+
+@pytest.mark.long
+@pytest.mark.source
+@pytest.mark.parametrize(("kind", "restarts"), [("phone", False), ("phone", True), ("fog", False)])
+async def test_figures_are_labelled_until_a_new_calendar_has_sorted_them(
+    town, monkeypatch, kind, restarts
+):
+    async def answers(date, reason):
+        await reply_that(lambda r: r.outcome == "answer" and r.reason == reason, box, 1, date)
+
+    box, join = await boxes(town, 1, init=False)
+    config = town.configure("expert", **join, kind=kind)
+    async with AsyncExitStack() as running:
+        expert = await running.enter_async_context(embed(config))
+        await expert.wait_until_ready()
+        await box.init()
+        await expert.observe(rush(FRIDAY, 8))
+        await answers(MONDAY, None)
+        monkeypatch.setattr(cache, "SLICE", 0)  # as if it had many roads to learn before this one
+        publish(town.authority, calendar=Calendar.of(zone="Europe/Copenhagen", holidays=[FRIDAY]))
+        await all_hold(await hand_to(town, "box", box), expert)
+        if restarts:
+            await running.aclose()
+            expert = await running.enter_async_context(embed(config))
+            await expert.wait_until_ready()
+        await confirmed(expert)
+        await answers(MONDAY, "catching_up")
+        assert (await ask(expert, 1, MONDAY)).reason == "catching_up"
+        monkeypatch.undo()
+        await answers(SUNDAY, None)

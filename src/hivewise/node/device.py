@@ -131,6 +131,7 @@ class Device:
             _log.warning("%s", warning)
         self._hooks.published(self.archive.model, self.archive.model.estimates)
         self.archive.on_published = self._published
+        self.archive.on_dated = partial(self._tell_router, ())
         self.archive.on_stepped = lambda steps: self._hooks.published(self.archive.model, steps)
         # Or its first deposits would replace those that have the coming midnights.
         self._tasks.add(first_look := asyncio.create_task(self._look_ahead()))
@@ -470,6 +471,7 @@ class Device:
         if is_new and self.driver.router is not None:  # a suspended node may still be withdrawing
             with self.driver:
                 self.driver.router.set_city(ids.city)
+        self._tell_router(())  # its figures may be outdated until the store has followed
 
     @asynccontextmanager
     async def _outside(self) -> AsyncIterator[None]:

@@ -52,6 +52,11 @@ class Archive:
         self.on_published: Callable[[Publication], None] = lambda _: None
         self.on_stepped: Callable[[Iterable[Context]], None] = lambda _: None
         """Hears first, and also of steps that left a context's rounded figures as they were."""
+        self.on_dated: Callable[[], None] = lambda: None
+        self.dated_by = store.dated_by
+        """As the store's, but of `model`, which lags behind that. `on_dated` hears of a change."""
+        self._store_dated_by = self._latest_dated_by = self.dated_by
+        """After the store's last call, and of what is being published."""
         self._worker = worker
         self._arriving: deque[tuple[Publication, _ByZone]] = deque()
         self._unpublished: _ByZone = {}
@@ -108,9 +113,16 @@ class Archive:
         if self._closed:
             raise Unavailable("the node stopped during this call; make it again once it is back")
         try:
-            return await asyncio.wrap_future(self._worker.submit(work))
+            return await asyncio.wrap_future(self._worker.submit(self._do, work))
         finally:
             self.calls_ended += 1
+
+    def _do(self, work: Callable[[], Result]) -> Result:
+        """On the worker's thread."""
+        try:
+            return work()
+        finally:
+            self._store_dated_by = self.store.dated_by
 
     async def change(self, work: Callable[[], Result]) -> Result:
         """What it publishes reaches routing in order, even if it fails or the caller has gone."""
@@ -150,7 +162,7 @@ class Archive:
         """Routing goes over the whole of each zone that changes, so parts are cut by zone."""
         if self.store.is_busy:
             self._may_be_busy.set()
-        zones = self._unpublished
+        zones, self._latest_dated_by = self._unpublished, self._store_dated_by
         while self._arriving:
             self._latest, by_zone = self._arriving.popleft()
             for zone, changes in by_zone.items():
@@ -167,6 +179,9 @@ class Archive:
             if zones:
                 await asyncio.sleep(0)
         self._published_at = time.monotonic()
+        if self.dated_by is not self._latest_dated_by:
+            self.dated_by = self._latest_dated_by
+            self.on_dated()
 
     async def look_ahead(self, calendar: Calendar) -> set[Context] | None:
         """Works out what the model will say after the next midnights, should the phone sleep on.

@@ -457,6 +457,11 @@ class Store:
         self._stored.set_calendar(calendar)
         self._stored.save()
 
+    @property
+    def dated_by(self) -> Calendar | None:
+        """The calendar that sorted all its figures. None while some are still an earlier one's."""
+        return self._stored.dated_by
+
     def erase(self, erasure: Erasure) -> Erased:
         """Raises ValueError for filters that cannot be meant. What remains is learned afresh."""
         reply = self.begin_erase(erasure)

@@ -60,6 +60,7 @@ class Cache:
         self._calendars = {calendar.digest: calendar for calendar in logged.calendars}
         self._debts = {segment: debt for segment, debt in logged.replaced.items() if debt}
         self._payable = {segment for segment in self._debts if segment < SET_ASIDE}
+        self._redated = {segment for segment in self._payable if self._debts[segment].is_redated}
         self._withdrawn: dict[int, dict[int, Kept]] = {
             segment: {} for segment, debt in self._debts.items() if debt.is_withdrawn
         }
@@ -86,6 +87,11 @@ class Cache:
     @property
     def is_busy(self) -> bool:
         return bool(self._payable)
+
+    @property
+    def dated_by(self) -> Calendar | None:
+        """The calendar that sorted all the figures, if one did."""
+        return None if self._redated else self.calendar
 
     def _is_withdrawn(self, segment: int, slot: int) -> bool:
         return segment in self._withdrawn and self._debts[segment].covers(slot)
@@ -249,6 +255,9 @@ class Cache:
         self._job = None
         # Holidays are public, so a smaller step would tell the date of the observation that moved.
         self.revise(redated, withdraw=False)
+        for segment in (redated & self._payable) - self._withdrawn.keys():
+            self._debts[segment] = replace(self._debts[segment], is_redated=True)
+            self._redated.add(segment)
 
     def work(self, read: Reader, set_backs: SetBacks) -> None:
         """Learns one slice. A failed read leaves its road's debt as it was."""
@@ -303,6 +312,7 @@ class Cache:
         del self._debts[segment]
         self._withdrawn.pop(segment, None)
         self._payable.discard(segment)
+        self._redated.discard(segment)
         self._unsaved_roads.add(segment)
 
     def _put(

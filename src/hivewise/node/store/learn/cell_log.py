@@ -44,6 +44,8 @@ class Debt(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The digest of the one by which its entries were sorted into slots."""
     slots: frozenset[int] | None = None
     """If only these have lost observations, the others go on answering."""
+    is_redated: bool = False
+    """Whether it goes on answering with figures that an earlier calendar sorted."""
 
     def covers(self, slot: int) -> bool:
         return self.slots is None or slot in self.slots

@@ -429,6 +429,10 @@ class StoredModel:
         """Whether some roads have yet to be learned again. Any thread may read it."""
         return self._cache.is_busy
 
+    @property
+    def dated_by(self) -> Calendar | None:
+        return self._cache.dated_by
+
     def work(self) -> None:
         """Learns a slice of those roads."""
         self._work_and_review()
