@@ -147,9 +147,13 @@ CLAUSES: dict[str, tuple[type, Without, Size]] = {
     "an heir's spell spans the change": (
         Heirs, Without("max(hearing.spell.began_at, mapped_at)", "mapped_at"), FITFUL_HEIR,
     ),
+    "a receipt waits for a former keeper": (Heirs, Without(step="wait for the former"), IN_TOUCH),
+    "which speaks no later than it releases the zone": (
+        Heirs, Without("self._left_in = Spell(-inf, -inf)", "pass"), IN_TOUCH,
+    ),
     "and it had the zone's map": (Heirs, Without("at, mapped_at)", "at, -inf)"), IN_TOUCH),
     "the former keeper's spell spans it too": (
-        Heirs, Without("if hearing.spell.began_at < self.left_with", "if True"), FITFUL_FORMER,
+        Heirs, Without("if hearing.spell.began_at < watermark", "if True"), FITFUL_FORMER,
     ),
     "and outlasts the earlier list": (
         Heirs, Without(" and heard_at >= self._count_since(hearing)", ""), FITFUL_FORMER,

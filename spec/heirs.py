@@ -15,10 +15,15 @@ class Party(Box):
     def key(self) -> tuple:
         standing = self.standing
         times = standing.kept_at, standing.left_with, self.mapped_at, standing._lent_until
-        return self.hearing.spell, standing._whole_in, times[: 3 + self.watched]
+        is_awaited = standing._left_in is self.hearing.spell
+        left_in = is_awaited or standing._left_in.heard_at
+        return self.hearing.spell, standing._whole_in, left_in, times[: 3 + self.watched]
 
     def leave(self) -> None:
         self.standing = self.standing.after_leaving(2, self.now)
+
+    def release(self) -> None:
+        self.standing.release()
 
     def take_map(self) -> None:
         self.mapped_at = self.now
@@ -35,8 +40,9 @@ class Party(Box):
 
 class Heirs:
     """A second at a time, a list moves a zone from one keeper to another. Each comes and goes, and
-    takes the list at any time. The heir may lack the zone's map at first. A receipt waits only
-    for the one that its list names, and not if that has been unheard for as long as `Races` allows.
+    takes the list at any time. The heir may lack the zone's map at first. Under the old list a
+    receipt waits for the former keeper. Under the new it waits for the heir, and for the former
+    until that releases the zone. It waits for none that has been unheard as long as `Races` allows.
 
     The claim: after a receipt that left both out the heir is not whole, and from a grace later it
     serves nothing.
@@ -60,6 +66,7 @@ class Heirs:
         left_s: int = 0
         """Since the former took the list. It is bounded, so that no time in use is forgotten."""
         receipt_age_s: int = -1
+        is_released: bool = False
 
     def __init__(self, rule: Rule, fitful: str = "") -> None:
         """Only those that are `fitful` are ever out of touch. With none, the heir may lack
@@ -86,6 +93,9 @@ class Heirs:
         if not former.has_list:
             left = former._replace(box=box.do(former.box, "leave"), has_list=True)
             yield "the former takes the list", s._replace(hubs=(left, heir))
+        elif not s.is_released:
+            released = former._replace(box=box.do(former.box, "release"))
+            yield "the former releases it", s._replace(hubs=(released, heir), is_released=True)
         if not heir.has_list:
             began = heir._replace(box=box.do(heir.box, "keep_anew"), has_list=True)
             yield "the heir takes the list", s._replace(hubs=(former, began))
@@ -103,7 +113,8 @@ class Heirs:
         (former, heir), given = s.hubs, s._replace(receipt_age_s=0)
         if s.turned_s < WORD_S and former.unheard_s:
             yield "a receipt under the old list leaves both out", given
-        if s.is_settled and (heir.unheard_s or not s.has_map):
+        is_passed = s.is_released or former.unheard_s or not self.rule.takes("wait for the former")
+        if s.is_settled and is_passed and (heir.unheard_s or not s.has_map):
             yield "a receipt under the new list leaves both out", given
 
     def _pass_second(self, s: State, here: list[bool]) -> State:

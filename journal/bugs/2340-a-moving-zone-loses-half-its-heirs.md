@@ -49,4 +49,17 @@ So it does not check `has_kept` over several lists, a loss during the move, or h
 
 So any mend changes when receipts are given. It needs a model with two heirs and a giver, which `spec/heirs.py` is not.
 
+**A second fix: receipts wait for former keepers.** A giver sends each record also to the zone's keepers from before hubs last came or went, and waits for them as for any keeper that it hears.
+So a former keeper's table stays whole for as long as its spell lasts, and its bequest is the present. One heir that merges it is whole, however late that heir starts.
+A former keeper that has handed over, or whose spell has ended, replies that it has *released* the zone, and that giver asks it no more. No second heir need be modelled, since no heir's disk is relied on.
+`Heirs` holds with the new steps, in 110,051, 134,772 and 750,711 states, and fails if a receipt does not wait, or if a keeper speaks after its release.
+
+It costs one more message from each giver to each former keeper of a moved zone, and a copy of each record while the handover lasts. A former keeper that is switched off counts as an absent keeper until hubs next come or go:
+a giver must have listened for 6 s before it gives a receipt in that zone. SCHEDULES
+
+A way that needs no giver to wait was weighed on paper. A former keeper could say which heirs it never heard, if no heir confirmed anything until two thirds had heard it. That delays receipts after every wipe, and fails if all heirs start together.
+
+**What is still left.** The zone is refused if half of its heirs lose their disks before any is whole, and no former keeper has kept its quorum since the change, or hubs came or went again meanwhile. One list that adds several boxes one by one counts as several changes.
+To wait for the keepers of more lists would have each giver work out all of them for every zone, and was not built.
+
 **Test.** `tests/deposits/test_heirs.py`. What is left is expected to fail in `tests/known/test_moving_zones.py`.

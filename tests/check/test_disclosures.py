@@ -104,7 +104,7 @@ FIELDS = {
     "Packed": "items head coming",
     "Answers": "segments entries odd",
     "Store": "records checked_by news",
-    "Stored": "held saved unmapped",
+    "Stored": "held saved unmapped released list_number",
     "Pull": "stamp run cursor unsure clock succession handing_over only_clock saves_by met "
     "position until digests origins_version",
     "Changes": "stamp run cursor clock succession heads more is_reading list_number sound former "

@@ -5,6 +5,7 @@ import pytest
 from hivewise.routing.ring import seating_of
 from tests.deposits.operator import LABELS_S, give_up_lost_zones, listed_keepers, zone_of
 from tests.deposits.town import Town
+from tests.sim.town import listen
 
 pytestmark = pytest.mark.long
 
@@ -47,6 +48,35 @@ def test_a_moving_zone_is_served_though_half_of_its_new_keepers_lose_their_disks
         town.wipe(box)
     town.run(60)
     assert town.says("cat", MOVING)[0] == "ann"
+
+
+@pytest.mark.parametrize("late_s", [5, 60])
+def test_a_moving_zone_is_served_though_no_heir_that_kept_its_disk_saw_the_change(late_s):
+    town = town_of_14()
+    town.kill("ann", *DOWN, "f1")
+    town.run(10)
+    add_the_15th(town)
+    town.run(1)
+    town.kill("f14")
+    town.run(late_s)
+    for box in UP + DOWN:
+        town.wipe(box) if box in DOWN else town.start(box)
+    town.run(20)
+    assert town.says("cat", MOVING)[0] == "ann"
+
+
+def test_a_former_keeper_is_given_no_change_once_it_has_released_the_zone():
+    town = town_of_14()
+    add_the_15th(town)
+    town.run(20)
+    said = listen(town)
+    for confidence in 0.8, 0.7, 0.6:
+        said.clear()
+        town.publish("ann", {MOVING: confidence})
+        town.run(5)
+        assert town.status("ann").shared_s is None
+    given = {to for _, to, one in said if "Store(" in str(one)}
+    assert given and given.isdisjoint(FORMER)
 
 
 def test_a_sleeper_is_answered_for_within_two_seconds_of_a_move():

@@ -2,17 +2,23 @@
 
 import pytest
 
-from tests.deposits.test_heirs import DOWN, MOVING, add_the_15th, move_with_heirs_down, town_of_14
+from tests.deposits.test_heirs import DOWN, FORMER, MOVING, UP, add_the_15th, town_of_14
 from tests.known.issues import known_issue, should, unless_spared
 
 pytestmark = pytest.mark.long
 
 
-@unless_spared("2340, former keepers cannot speak for the time before an heir was heard")
-def test_a_moving_zone_is_served_though_no_heir_that_kept_its_disk_saw_the_change(struck):
+@unless_spared("2340, former keepers that have restarted cannot speak for the time between")
+def test_a_moving_zone_is_served_though_no_keeper_at_all_ran_through_the_change(struck):
     town = town_of_14()
     town.kill("ann")
-    move_with_heirs_down(town, late=["f1"])
+    town.kill(*DOWN, "f1")
+    town.run(10)
+    add_the_15th(town)
+    town.kill("f14")
+    town.run(5)
+    for box in *FORMER, *UP:
+        town.start(box)
     for box in DOWN:
         town.wipe(box) if struck else town.start(box)
     town.run(60)

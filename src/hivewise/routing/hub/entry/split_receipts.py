@@ -131,7 +131,7 @@ class Gathering:
         heard, company = self._side()
         if lists.has_most(heard, seating):
             self._hearing.joined_at = self._agenda.now
-        lacking = any(one.lacks(seat) for seat in self._keepers.of(zone))
+        lacking = any(one.lacks(seat) for seat in self._keepers.owed(zone))
         most = lists.has_most(company if lacking else heard, seating)
         if most and are_half(one.saved, self._keepers.listed(zone)):
             one.gathered = True
@@ -239,7 +239,7 @@ class Gathering:
                 one.whole, one.answered = one.whole or whole, True
                 round.hubs[place] |= 0 if waits else unpack_seats(word.company)
                 zone = one.record.zone
-                lacking = any(one.lacks(seat) for seat in self._keepers.of(zone))
+                lacking = any(one.lacks(seat) for seat in self._keepers.owed(zone))
                 most = self._hearing.lists.has_most(
                     round.hubs[place] if lacking else round.heard, seating
                 )

@@ -106,6 +106,12 @@ class Tables:
         for zone, table in self.all.items():
             if table.left_at == inf and (zone not in own or number != self._list_number):
                 self._leave_unless_kept(table, zone in own)
+        for zone, table in self.all.items() if number != self._list_number else ():
+            is_former = zone in self._host.city.place_of and self._members.seat in keepers.formers(
+                zone
+            )
+            if not is_former or table.standing.sound_until < self._members.seating.changes[-1]:
+                table.standing.release()
         self.fellows = {seat for zone in zones for seat in keepers.of(zone)} - {self._members.seat}
         gained = [zone for zone in zones if self.kept(zone) is None]
         for zone in gained if number == self._list_number else zones:
@@ -173,6 +179,16 @@ class Tables:
         if table.is_due(self._agenda.now):
             self.filing.age(table)
         return table if table.left_at == inf else None
+
+    def taking(self, zone: int) -> Table | None:
+        """One that it keeps, or is handing over while receipts still wait for it."""
+        table = self.kept(zone)
+        if table is None and zone in self.all:
+            table = self.all[zone]
+            if not table.standing.is_awaited(self._agenda.now):
+                table.standing.release()  # for good, since givers remember that
+                return None
+        return table
 
     # Records
 
