@@ -55,7 +55,7 @@ A former keeper that has handed over, or whose spell has ended, replies that it 
 `Heirs` holds with the new steps, in 110,051, 134,772 and 750,711 states, and fails if a receipt does not wait, or if a keeper speaks after its release.
 
 It costs one more message from each giver to each former keeper of a moved zone, and a copy of each record while the handover lasts. A former keeper that is switched off counts as an absent keeper until hubs next come or go:
-a giver must have listened for 6 s before it gives a receipt in that zone. SCHEDULES
+a giver must have listened for 6 s before it gives a receipt in that zone. Of the first 120 schedules with 5 to 12 boxes and a change of list, none broke a promise with it.
 
 A way that needs no giver to wait was weighed on paper. A former keeper could say which heirs it never heard, if no heir confirmed anything until two thirds had heard it. That delays receipts after every wipe, and fails if all heirs start together.
 

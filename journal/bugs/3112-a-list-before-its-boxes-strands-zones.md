@@ -18,4 +18,6 @@ And a box that cannot be sure of being new, as after a day or a renewal, counted
 
 **What failed.** The first rule alone, where the old boxes can settle the list by themselves, as when four become six, and then restart.
 
+**What is left.** A new box that loses power between its first start and its first write looks like one that was wiped. Its credentials show a run, and its disk is empty.
+
 **Test.** `tests/deposits/test_growth_and_loss.py`, and `Pasts` in `spec/`, which now also claims that a zone recovers.

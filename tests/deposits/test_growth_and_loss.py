@@ -10,6 +10,7 @@ from random import Random
 import pytest
 
 from hivewise.lab.sim.story import Story
+from hivewise.routing.saved import ANNALS
 from tests.deposits.operator import (
     LABELS_S,
     give_up_lost_zones,
@@ -44,6 +45,7 @@ def start_late(town, box, enrolled_in):
     town.all_boxes.append(box)
     device.listed_in = enrolled_in
     town.start(box)
+    town.run_until(lambda: ANNALS in device.shelf, 2, 0.01)  # or a power cut would be a wipe
 
 
 def power_cut(town, random, late_s=0):
