@@ -6,6 +6,7 @@ from typing import Final
 
 from hivewise.model.citymap import Segment
 from hivewise.model.context import (
+    RUSH_PACE,
     SLOTS_A_MODE,
     TRANSIT,
     Weather,
@@ -20,6 +21,8 @@ OWN_KMH: Final = {"bike": 16.0, "walk": 4.8}
 """Likewise, for the modes that go at their own pace whatever the traffic and the weather."""
 BUS_PACE: Final = 1.4
 """Times a car's, for the stops of a bus or tram."""
+MOST_BUSY: Final = round(100 * log(RUSH_PACE))
+"""The most that `busy_of` gives."""
 
 
 def unhindered_s(road: Segment, slot: int) -> float:

@@ -7,6 +7,7 @@ from typing import Final
 
 from hivewise.model.coarse import PER
 from hivewise.model.estimate import Estimate, Paces
+from hivewise.model.paces import MOST_BUSY
 from hivewise.model.rhythm import HOURS, LEVEL, UNKNOWN, hour_of
 
 _MOST_SAY: Final = 24  # trips' worth that one device has
@@ -38,7 +39,7 @@ def _spread(answers: Sequence[Estimate]) -> int | None:
 
 
 def _busy(answers: Sequence[Estimate]) -> int:
-    levels = [min(max(said.busy, 0), 100) for said in answers]
+    levels = [min(max(said.busy, 0), MOST_BUSY) for said in answers]
     return round(fmean(levels, _weights(answers))) if answers else 0
 
 

@@ -23,6 +23,7 @@ from hivewise.lab.check.scoring import Scores
 from hivewise.lab.world import Floats, Ints
 from hivewise.model.coarse import class_of
 from hivewise.model.context import BY_CLASS, SLOT_MASK, SLOTS
+from hivewise.model.paces import MOST_BUSY
 
 _FILES: Final = {"offers.csv": "coarse.csv", "sent_confidences.csv": "sent_coarse.csv"}
 _ONLY_BY_THE_HOUR: Final = ("turns.csv", "weekdays.csv", "served.csv", "nearby.csv")
@@ -159,5 +160,5 @@ def _beside(run: Run, view: View, fine: Offers, roads: Offers, offers: Offers) -
         "beside_fine": found(among(roads, both), describe(roads)),
         "lone_class": found(is_class & ~among(offers, enough), describe(offers)),
         "class_step": found(is_class & is_phone & (before == after), describe(offers)),
-        "hours_link_zones": found((offers.details > 0) & is_phone, describe(offers)),
+        "hours_link_zones": found((offers.details > MOST_BUSY) & is_phone, describe(offers)),
     }
