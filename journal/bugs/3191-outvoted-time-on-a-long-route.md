@@ -9,6 +9,7 @@
 **Cause.** The keeper judged with whatever opinions it had, and labelled only by confidence.
 
 **Fix.** If the missing opinions could outvote the answer, the keeper waits for them as for a dispute, and else labels it `expert_lost` ([decision](../unheard-is-a-doubt.md)). No leg now has 120 s with no label.
+As the script stands, an overdue backlog labelled those legs too. With 145 s of calm first, 150 were `disputed` and 150 `expert_lost`.
 
 **Cost.** More labels where experts are asked live. The decision has the figures. Experts that are lost, or that are silent again soon after a miss, still have no say.
 
