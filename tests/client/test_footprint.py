@@ -5,13 +5,15 @@ import json
 import os
 import subprocess
 import sys
+from types import SimpleNamespace
 
 import pytest
 
 from hivewise import embed
 from hivewise.files.maps import read_map
-from hivewise.maps.mapfile import write_map
+from hivewise.maps.mapfile import MapFile, write_map
 from hivewise.model.citymap import CityMap
+from hivewise.node.editions import shelf
 from hivewise.node.editions.shelf import Shelf
 from tests.client.town import answered
 
@@ -57,18 +59,39 @@ async def test_a_phone_loads_no_hub_code_and_opens_its_map_once(town, box):
     assert hubs == {"hivewise.routing.hub", "hivewise.routing.hub.messages"}
 
 
+def mount(monkeypatch, is_read_only):
+    flags = SimpleNamespace(f_flag=os.ST_RDONLY * is_read_only)
+    monkeypatch.setattr(shelf, "os", SimpleNamespace(statvfs=lambda _: flags, ST_RDONLY=1))
+
+
 @pytest.mark.long
-async def test_a_phone_copies_only_a_map_that_can_be_written_over(town, box):
+async def test_a_phone_copies_only_a_map_that_can_be_written_over(town, box, monkeypatch):
     path, data = built_map(town), town.folder / "phone/data"
-    for mode, copies in (0o644, 1), (0o444, 0), (0o444, 0), (0o644, 1):
-        path.chmod(mode)
+    for is_read_only, copies in (False, 1), (True, 0), (True, 0), (False, 1):
+        mount(monkeypatch, is_read_only)
         async with embed(town.configure("phone", seeds=(box[0].peer,), map=path)) as phone:
             await answered(phone)
             assert os.path.getsize((await phone.status()).network_map_file) == path.stat().st_size
         assert len(copies_in(data)) == copies
 
 
-async def test_a_read_only_map_that_is_replaced_is_not_taken_for_the_last(town):
+@pytest.mark.parametrize("has_link", [False, True], ids=["a new folder", "one of 0.9.0"])
+async def test_a_map_with_no_write_bits_may_be_written_over(town, has_link):
+    path, data = built_map(town), town.folder / "phone/data"
+    config, name = town.configure("phone", seeds=("127.0.0.1:9",), map=path), MapFile(path).name
+    if has_link:
+        data.mkdir(exist_ok=True)
+        Shelf(data).path_of(name).symlink_to(path)
+    async with embed(config) as phone:
+        path.chmod(0o644)
+        with path.open("r+b") as file:
+            file.write(bytes(name.size))
+        assert Shelf(data).find(name).name == name
+        assert len(list(phone._home.device.ids.city.segments.values())) == 100
+
+
+async def test_a_read_only_map_that_is_replaced_is_not_taken_for_the_last(town, monkeypatch):
+    mount(monkeypatch, is_read_only=True)
     config = town.configure("phone", seeds=("127.0.0.1:9",), map=built_map(town))
     async with embed(config) as phone:
         before = phone._home.device.ids.map

@@ -1,6 +1,6 @@
 """The maps in a node's data folder. Every call blocks, so the node makes them off its event loop.
 
-    MAP.map            a built map, named by its checksum, or a link to a phone's read-only one
+    MAP.map            a built map, named by its checksum, or a link to one on a read-only mount
     SOURCE.name        which of those was built from the config's `map`, so that it is read once
     OWN-MAP.ids        the table from the apps' ids to a map's
     MAP-BASE.parcel    a map, or its changes since another, packed for neighbours
@@ -10,6 +10,7 @@ Each name begins with `map-`. All of it is public, and can be made or fetched ag
 """
 
 import hashlib
+import os
 from collections.abc import Collection
 from contextlib import suppress
 from io import BytesIO
@@ -71,12 +72,19 @@ class Shelf:
         return self._path(f"{key_of(name)}.map")
 
     def find(self, name: MapName) -> MapFile | None:
+        path = self.path_of(name)
         try:
-            found = MapFile(self.path_of(name))
-        except FileError:
+            # 0.9.0 also made links to files that can be written over.
+            is_exposed = path.is_symlink() and not _is_read_only(path)
+            found = MapFile(path, BytesIO(path.read_bytes()) if is_exposed else None)
+        except (FileError, OSError):
             return None
-        # The file that a link leads to may have been replaced.
-        return found if found.name.checksum == name.checksum else None
+        if found.name.checksum != name.checksum:  # the file that a link leads to was replaced
+            return None
+        if is_exposed:
+            with suppress(OSError):  # on a full disk it stays in memory
+                return import_map(path, path)
+        return found
 
     def unpack(self, parcel: Path, name: MapName, base: CityMap | None = None) -> MapFile:
         """Raises `FileError` unless the parcel gives exactly that map, and OSError."""
@@ -127,7 +135,7 @@ class Shelf:
         return built
 
     def _linked(self, source: Path) -> MapFile:
-        """A phone has little room, so it copies only a map that might change as it is read."""
+        """A phone has little room, so it does not copy a map that nobody can write over."""
         city = MapFile(source)
         with suppress(OSError):  # a node must start on a full disk too
             if (link := self.path_of(city.name)).resolve() != source.resolve():
@@ -200,7 +208,8 @@ _decode: Final = msgspec.msgpack.decode
 
 
 def _is_read_only(path: Path) -> bool:
-    return not path.stat().st_mode & 0o222
+    """A file's own mode binds neither root nor its owner."""
+    return bool(os.statvfs(path).f_flag & os.ST_RDONLY)
 
 
 def _source_of(config: Config) -> str:
