@@ -47,6 +47,11 @@ class Table(msgspec.Struct, frozen=True):
         lost = {id: found.successors.get(id, ()) for id in own.segments if id not in found.kept}
         return cls(renamed, lost)
 
+    def keeps_ids_of(self, own: CityMap) -> bool:
+        """A CSV that differs in any road has ids of its own, which it may add to."""
+        others = len(self.lost) + len(self.renamed)
+        return not others if own.is_csv else 2 * others < len(own.segments)
+
 
 class AppIds:
     def __init__(
@@ -70,6 +75,14 @@ class AppIds:
         """Whether the apps use permanent ids. They may then name roads that their map lacks."""
         table = compared(own, city) if renaming is None and not self.same else Table()
         self._renaming, self._lost = renaming or Renaming.of(table.renamed), table.lost
+        self._names_newer = self._is_earlier or (renaming is None and table.keeps_ids_of(own))
+        """Whether an id that the apps' map lacks is the network's, as after a new register."""
+        self.names_all = self.same or (
+            self._names_newer
+            and not self._renaming.permanent
+            and not any(id in city.segments for id in table.lost)
+        )
+        """Whether the apps know each of the network's roads by its permanent id."""
         self.carry = STAYS if own.digest == city.digest else self._find_carry()
         """From the apps' coordinates to the network's."""
         self.drawn_on = city if self.carry == STAYS else own
@@ -90,7 +103,7 @@ class AppIds:
         return STAYS if is_same else carry_of(pairs, city, own.geographic)
 
     def permanent(self, id: int) -> int | None:
-        if self.same or (self._is_earlier and id not in self.map.segments):
+        if self.same or (self._names_newer and id not in self.map.segments):
             return id
         if id in self._lost or id not in self.map.segments:
             return None
@@ -140,7 +153,7 @@ class AppIds:
     def why_not_open(self, id: int) -> BadRequest:
         """For an id that names none of the network's present roads."""
         if self.road(id) is None:
-            known = len((self.city if self.same else self.map).segments)
+            known = len((self.city if self.names_all else self.map).segments)
             return BadRequest(f"segment {id} is not among the {known:,} on this node's map")
         if (road := self.permanent(id)) is None or road not in self.city.retired:
             text = f"segment {id} is on this node's map, but the network's is older or newer"

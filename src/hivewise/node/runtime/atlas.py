@@ -13,7 +13,7 @@ MOST_KEPT: Final = 30_000
 
 def drawn_map(ids: AppIds) -> CityMap:
     """The newest map in the apps' ids."""
-    return ids.city if ids.same else ids.map
+    return ids.city if ids.names_all else ids.map
 
 
 class Atlas:
