@@ -280,6 +280,16 @@ def test_a_new_register_may_give_no_id_to_another_road(roads, is_refused):
     assert ("may mean other roads" in said) == (published() == before) == is_refused
 
 
+def test_a_new_register_may_give_a_retired_road_s_id_to_its_successor():
+    half = replace(road := ROADS[0], length_m=road.length_m / 2)
+    first = replace(half, to_node=9001, x=road.x - road.length_m / 4)
+    second = replace(half, segment=9000, from_node=9001, x=road.x + road.length_m / 4)
+    run("ca publish ca --map 1.map")
+    assert build(2, [first, second, *ROADS[1:]]).successors(road.segment)
+    run("ca publish ca --map 2.map")
+    run("ca publish ca --map 2.csv --new-register")
+
+
 def test_a_restored_authority_publishes_only_once_it_has_the_edition_in_use():
     run("ca publish ca --map 1.map")
     Authority(Path("ca")).list_hubs(["box"])

@@ -52,7 +52,8 @@ def _check_no_id_is_reused(old: CityMap, new: CityMap) -> None:
     roads = [*old.segments.values(), *(was.road for was in old.retired.values())]
     shared = [(was, now) for was in roads if (now := new.segments.get(was.segment))]
     found = compare(roads, new, geographic=old.geographic) if shared else None
-    if found and (reused := [was.segment for was, now in shared if not _stays(was, now, found)]):
+    reused = [was.segment for was, now in shared if found and not _stays(was, now, found, old)]
+    if reused:
         raise CertificateError(
             f"{len(reused):,} of this map's ids, such as {reused[0]}, may mean other roads in the"
             " last edition, and apps would get the wrong roads' times. Give each road the id that"
@@ -60,9 +61,15 @@ def _check_no_id_is_reused(old: CityMap, new: CityMap) -> None:
         )
 
 
-def _stays(was: Segment, now: Segment, found: Comparison) -> bool:
-    """A road may be rebuilt between its junctions, or leave its id to a part when it is split."""
-    if (id := was.segment) in found.kept:
+def _stays(was: Segment, now: Segment, found: Comparison, old: CityMap) -> bool:
+    """A road may be rebuilt between its junctions, or leave its id to a part when it is split.
+
+    That may have happened in an earlier edition, which then gave the new road another id.
+    """
+    id = was.segment
+    if any(found.kept.get(heir.segment) == id for heir in old.successors(id)):
+        return True
+    if id in found.kept:
         return found.kept[id] == id
     heirs = [heir.segment for heir in found.successors.get(id, ())]
     return id in heirs or junctions(was) == junctions(now)
