@@ -22,7 +22,9 @@ class Node:
         self.now, self.visits, self._end = 1000.0, [], 0.0
         clock = Stub(time=lambda: self.now, monotonic=lambda: self.now)
         monkeypatch.setattr(enrolling, "time", clock)
-        monkeypatch.setattr(enrolling, "asyncio", Stub(sleep=self._sleep))
+        never_set = Stub(is_set=bool, wait=self._sleep)
+        waits = Stub(Event=lambda: never_set, timeout=self._timeout)
+        monkeypatch.setattr(enrolling, "asyncio", waits)
         config = Stub(credentials=folder, data=folder, kind=kind)
         config.enrolment_urls, config.enrolment_trust = ["http://127.0.0.1:1"], None
         self.enrolling, self.routed = enrolling.Enrolling(config), Stub(ready=True, shared_s=None)
@@ -37,8 +39,12 @@ class Node:
         self.visits.append(self.now)
         self.enrolling._write({}, News(("a:1",), 0, 365 * DAY_S, 90 * DAY_S))
 
-    async def _sleep(self, seconds):
-        self.now += seconds
+    def _timeout(self, seconds):
+        self._wait_s = seconds
+        return nullcontext()
+
+    async def _sleep(self):
+        self.now += self._wait_s
         if self.now >= self._end:
             raise asyncio.CancelledError
 

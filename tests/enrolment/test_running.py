@@ -20,6 +20,7 @@ from hivewise.enrolment.register import Register
 from hivewise.links.authority import HANDED_OVER
 from hivewise.node import enrolling
 from hivewise.node.config import ConfigError
+from hivewise.node.runtime.kept import GrowingFile
 from hivewise.pki import identity
 from hivewise.pki.certs import Credentials
 from hivewise.pki.keys import make_request
@@ -267,14 +268,15 @@ async def test_a_box_that_lost_the_lists_which_it_had_read_reads_them_again(town
     process, box = await town.run("box")
     await leave_a_deposit(town, box)
     kill(process)
-    shutil.copy(lists := town.folder / "box/data/revocations", before := town.folder / "before")
+    before = GrowingFile(lists := town.folder / "box/data/revocations").load()
     await http(f"{town.urls[0]}/v1/enrol", "POST", data=town.application("van"))
 
     async def has_more():
-        return lists.stat().st_size > before.stat().st_size + 100
+        return len(GrowingFile(lists).load()) > len(before) + 100
 
     for _ in range(2):
-        shutil.copy(before, lists)
+        GrowingFile(lists).write(before)
+        lists.with_name("revocations-added").unlink(missing_ok=True)
         process, _ = await town.run("box")
         await eventually(has_more)
         process.terminate()
@@ -361,3 +363,29 @@ async def test_a_node_starts_though_it_was_once_given_a_seed_that_is_no_address(
     (town.folder / "box/credentials/seeds").write_text(f"192.0.2.1 :7400\n{town.boxes['box']}")
     _, box = await town.run("box")
     await warns(box, "'192.0.2.1 :7400' is not HOST:PORT")
+
+
+async def test_a_box_that_has_restarted_still_shows_that_the_service_was_restored(town):
+    backup = shutil.copytree(town.services[0], town.folder / "backup")
+    service = await town.serve()
+    box, _ = await town.run("box")
+    await town.install("van")
+
+    async def has_saved_its_mark():
+        return b"enrolled by " in (town.folder / "box/data/enrolment").read_bytes()
+
+    await eventually(has_saved_its_mark)
+    kill(service)
+    kill(box)
+    town.services[0] = backup
+    await town.serve()
+    await town.run("box")
+
+    async def has_noticed():
+        async with (
+            aiohttp.ClientSession() as session,
+            session.get(f"{town.urls[0]}/healthz") as got,
+        ):
+            return "lost phones" in await got.text()
+
+    await eventually(has_noticed)

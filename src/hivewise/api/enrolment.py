@@ -7,6 +7,8 @@ import msgspec
 
 PROOF: Final = b"hivewise visit\0"
 """The purpose under which a device signs, to show that it has its key."""
+MARK: Final = "enrolled by "
+"""How the keys of `read_to` begin that name an enrolment. The service needs them after a loss."""
 
 
 class Application(msgspec.Struct):
@@ -27,7 +29,7 @@ class Visit(msgspec.Struct):
     revoked: int = 0
     """The `checksum` of the last `revoked.pem` that the service gave it."""
     read_to: dict[str, int] = {}
-    """For each copy of the service, how far this hub has read its retired keys."""
+    """For each copy of the service, how far this hub has read its retired keys. Also the marks."""
     orphans: list[bytes] = []
     """From a box: lists of keys that were retired for good, and that this copy may lack."""
 

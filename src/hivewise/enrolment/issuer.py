@@ -20,7 +20,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 
 from hivewise.api.enrolment import PROOF, Application, News, Visit, checksum
 from hivewise.api.errors import NotAllowed
-from hivewise.enrolment.gaps import REFUSAL, Gaps
+from hivewise.enrolment.gaps import REFUSAL, Gaps, HasGap
 from hivewise.enrolment.orders import Orders
 from hivewise.enrolment.register import Phone, Register
 from hivewise.enrolment.retiring import Retiring
@@ -69,7 +69,7 @@ class Issuer:
         self.password = hashlib.sha256(b"hivewise copies\0" + private).hexdigest()
         """By which the copies know each other."""
 
-    def enrol(self, application: Application) -> News:
+    def enrol(self, application: Application, *, has_caught_up: bool = False) -> News:
         claims = read_token(self._secret, application.token)
         name, (_, key) = ids.check_name(claims.sub), read_request(application.request)
         if claims.key != key_id(public := ids.public_bytes(key)):
@@ -83,8 +83,8 @@ class Issuer:
         known = self._check(phone)
         if known is None and self.retiring.retires(phone, application.certificate):
             raise NotAllowed(f"{name} is revoked")
-        if known is None and not claims.first and self.gaps:
-            raise NotAllowed(REFUSAL)
+        if known is None and not (claims.first or has_caught_up) and self.gaps:
+            raise HasGap(REFUSAL)
         if known is None or not self._is_in_force(known.identity):
             self._admit(phone, key, claims.first and known is None)
         news = self._for_phone(phone, key)
@@ -174,7 +174,7 @@ class Issuer:
                 phone = phone._replace(valid_from=rival.valid_from + 1)
         first = first and not others and name not in self.orders.devices.phones
         certificate, _ = self._sign(phone, key, self.given.phones, first=first)
-        self._register.keep(Phone(name, phone.alias_key, now, certificate))
+        self._register.enrol(Phone(name, phone.alias_key, now, certificate))
         self.retiring.replace_the_authoritys(name, phone.alias_key)
         if others:
             self.retiring.settle(name)

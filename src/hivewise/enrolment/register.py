@@ -1,7 +1,8 @@
 """One copy's record of the phones that the service has signed, and of their retired keys.
 
-A row's id is the time at which it was last written. So a reader asks for all after the last id that
-it saw, and that still works after the file is restored from a backup.
+A row's id is the time at which it was last written, and always the highest so far. So a reader asks
+for all after the last id that it saw. A restored file may give lower ids than that if its clock is
+behind, so a reader of phones also says which run had written last.
 """
 
 import secrets
@@ -12,6 +13,8 @@ from contextlib import closing, suppress
 from pathlib import Path
 from typing import Final, NamedTuple
 
+import msgspec
+
 from hivewise.pki.bulletin import LIST_ENTRIES
 from hivewise.pki.delegation import MARK_BYTES
 from hivewise.pki.identity import CertificateError, Identity, name_in, name_mark, read_identities
@@ -21,6 +24,12 @@ REGISTER_FILE: Final = "enrolled.db"
 _USED_FILE: Final = "enrolled.used"
 """It is there once the register has had a phone."""
 _EMPTIED: Final = "emptied"
+_MARKS: Final = "marks"
+MISSING: Final = "missing"
+"""The marks that it has heard of, and did not have then."""
+_RUNS: Final = "runs"
+"""The last row of each of the latest runs that wrote phones. That of the last is not yet known."""
+_MOST_RUNS: Final = 64
 PAGE: Final = 200
 KEYS_PAGE: Final = 100 * LIST_ENTRIES
 _SCHEMA: Final = """
@@ -42,6 +51,13 @@ CREATE TABLE IF NOT EXISTS own (birth TEXT PRIMARY KEY, id TEXT);
 """
 _PHONES: Final = "SELECT name, key, enrolled_at, certificate, id FROM phones"
 _AFTER: Final = "WHERE id > ? ORDER BY id LIMIT ?"
+
+Marks = dict[str, int]
+"""How many keys each run of the service has enrolled."""
+
+
+def beyond(marks: Marks, had: Marks) -> Marks:
+    return {run: count for run, count in marks.items() if count > had.get(run, 0)}
 
 
 class Phone(NamedTuple):
@@ -77,14 +93,13 @@ class Register:
             with db:
                 query = "INSERT OR IGNORE INTO own VALUES (?, ?)"
                 db.execute(query, (birth := birth_of(path), secrets.token_hex(8)))
-                self._latest_at_first = self.latest()
-                if self._is_marked and not self._latest_at_first:
+                if self._is_marked and not self.latest():
                     self.note(_EMPTIED, b"yes")
         except sqlite3.Error as error:
             raise CertificateError(f"cannot use the register {path}: {error}") from error
         self.id: str = db.execute("SELECT id FROM own WHERE birth = ?", (birth,)).fetchone()[0]
         """A copy of the file gets another, or readers would take one's rows for the other's."""
-        self.opened = _now()
+        self._run = str(secrets.randbits(52))
         self.roll_back, self.close = db.rollback, db.close
 
     def commit(self) -> None:
@@ -104,10 +119,31 @@ class Register:
     def latest(self) -> int:
         return int(self._db.execute("SELECT ifnull(max(id), 0) FROM phones").fetchone()[0])
 
-    def had_of(self, register: str) -> int:
-        """Up to which row it has that one's phones. Its file may be a copy of that one's."""
-        is_own = self._db.execute("SELECT 1 FROM own WHERE id = ?", (register,)).fetchone()
-        return max(self.read_to().get(register, 0), self._latest_at_first if is_own else 0)
+    def marks(self) -> Marks:
+        """The enrolments that it has. Those that it got last come last."""
+        if self.noted(_MARKS) is not None:
+            return self.numbers(_MARKS)
+        # Up to 0.9.0 a mark named a register and a row. This file may be a copy of that register's.
+        own = {id: self.latest() for (id,) in self._db.execute("SELECT id FROM own")}
+        had = beyond(own, dict.fromkeys(self.numbers(MISSING), self.latest()))
+        return had | beyond(self.read_to(), had)
+
+    def add_marks(self, marks: Marks) -> None:
+        self.begin()
+        new = beyond(marks, had := self.marks())
+        self.note_numbers(_MARKS, {run: had[run] for run in had if run not in new} | new)
+
+    def enrol(self, phone: Phone) -> None:
+        self.keep(phone)
+        self.add_marks({self._run: self.marks().get(self._run, 0) + 1})
+
+    @property
+    def last_run(self) -> int:
+        return int(next(reversed(self.numbers(_RUNS)), 0))
+
+    def kept_of(self, row: int, run: int) -> int:
+        """Of the rows up to that one, which were read when that run was the last."""
+        return row if run == self.last_run else min(row, self.numbers(_RUNS).get(str(run), 0))
 
     def begin(self) -> None:
         if not self.has_begun:
@@ -134,6 +170,12 @@ class Register:
         return (Phone(*row) for row in self._db.execute(_PHONES))
 
     def keep(self, phone: Phone) -> None:
+        self.begin()
+        if (last := str(self.last_run)) != self._run:
+            self.add_marks({})  # those of 0.9.0's rows, before there are others
+            runs = self.numbers(_RUNS) | {last: self.latest()}
+            runs.pop(self._run, None)
+            self.note_numbers(_RUNS, dict([*runs.items(), (self._run, 0)][-_MOST_RUNS:]))
         self._write("phones", name_in(name_mark(phone.name)), *phone[:4])
 
     def names_with_several_keys(self) -> list[str]:
@@ -173,11 +215,18 @@ class Register:
             self.begin()
             self._db.execute("INSERT OR REPLACE INTO state VALUES (?, ?)", (key, value))
 
+    def numbers(self, key: str) -> dict[str, int]:
+        return msgspec.json.decode(self.noted(key) or b"{}", type=dict[str, int])
+
+    def note_numbers(self, key: str, numbers: dict[str, int]) -> None:
+        self.note(key, msgspec.json.encode(numbers))
+
     def read_to(self) -> dict[str, int]:
         """How far this copy has read each other copy's phones."""
         return dict(self._db.execute("SELECT * FROM copies"))
 
     def note_read(self, copy: str, id: int) -> None:
+        self.add_marks({})  # as in `keep`
         self._db.execute("INSERT OR REPLACE INTO copies VALUES (?, ?)", (copy, id))
 
     def _phones(self, where: str, *values: object) -> list[Phone]:
@@ -186,11 +235,7 @@ class Register:
     def _write(self, table: str, *values: object) -> None:
         id = f"max(?, (SELECT ifnull(max(id), 0) + 1 FROM {table}))"
         query = f"INSERT OR REPLACE INTO {table} VALUES ({id}{', ?' * len(values)})"
-        self._db.execute(query, (_now(), *values))
-
-
-def _now() -> int:
-    return time.time_ns() // 1000
+        self._db.execute(query, (time.time_ns() // 1000, *values))
 
 
 def phones_after(folder: Path, id: int) -> list[Phone]:

@@ -20,10 +20,18 @@ from aiohttp.typedefs import Handler
 
 from hivewise.api.enrolment import Application, Failure, Visit
 from hivewise.api.errors import NotAllowed
-from hivewise.enrolment.gaps import REFUSAL
+from hivewise.enrolment.gaps import REFUSAL, HasGap
 from hivewise.enrolment.issuer import Issuer
 from hivewise.enrolment.orders import Orders
-from hivewise.enrolment.register import PAGE, REGISTER_FILE, Phone, Register, phones_after
+from hivewise.enrolment.register import (
+    PAGE,
+    REGISTER_FILE,
+    Marks,
+    Phone,
+    Register,
+    beyond,
+    phones_after,
+)
 from hivewise.links.authority import service_key_in
 from hivewise.node.http.connections import connection_of
 from hivewise.pki.delegation import DELEGATION_FILE, SERVICE_KEY_FILE, TOKEN_SECRET_FILE
@@ -34,13 +42,29 @@ from hivewise.pki.stamps import birth_of, stamp_of
 MAX_REQUEST_BYTES: Final = 16_384
 _CHUNK_BYTES: Final = 65_536
 _HAS_GAPS: Final = "Hivewise-Has-Gaps"
-"""A header, since a copy of the release before reads the same reply."""
+"""A header, which is all that a copy of 0.9.0 goes by."""
+_WANTS_MARKS: Final = "marks"
+_RUN_OF: Final = "run of "
+"""Keys in a copy's request, beside how far it has read. A copy of 0.9.0 passes over them."""
+_LAG_S: Final = 2.0
+"""A hub may bring word of an enrolment at another copy so much sooner than that copy does."""
 _HEAD_START_S: Final = 3.0
 _LOOK_S: Final = 0.5
 """How often it looks at its files, and asks each other copy for news."""
 
 _Result = TypeVar("_Result")
 _log = logging.getLogger(__name__)
+
+
+class _Page(msgspec.Struct, array_like=True):
+    """What one copy reads from another. One of 0.9.0 gives and takes only the first two."""
+
+    copy: str
+    phones: list[Phone]
+    run: int = 0
+    marks: Marks = {}
+    missing: Marks = {}
+    was_emptied: bool | None = None
 
 
 class Service:
@@ -54,6 +78,7 @@ class Service:
         """The last orders whose retirements are on the disk."""
         self._tried, self._taking = self._stamps, asyncio.Lock()
         self._failures: dict[str, str] = {}
+        self._lag_s = 0.0
         self._waiting: list[tuple[Callable[[], Any], asyncio.Future[Any]]] = []
 
     def app(
@@ -75,6 +100,7 @@ class Service:
                 for task in tasks:
                     task.cancel()
 
+        self._lag_s = _LAG_S * bool(copies)
         app = web.Application(client_max_size=MAX_REQUEST_BYTES, middlewares=[_whole])
         app.router.add_post("/v1/enrol", partial(self._call, Application, Issuer.enrol))
         app.router.add_post("/v1/renew", partial(self._call, Visit, Issuer.renew))
@@ -133,7 +159,13 @@ class Service:
                     return _reply(await self._durably(lambda: decide(self._issuer, asked)))
                 # A full disk must not keep the news from a box.
                 asked.orphans, asked.read_to = [], self._issuer.gaps.without_own(asked.read_to)
-            return _reply(await self._durably(lambda: decide(self._issuer, asked)))
+            try:
+                return _reply(await self._durably(lambda: decide(self._issuer, asked)))
+            except HasGap:
+                if not await self._catches_up():
+                    raise
+            enrol = partial(self._issuer.enrol, asked, has_caught_up=True)
+            return _reply(await self._durably(enrol))
         except (msgspec.DecodeError, UnicodeDecodeError, OverflowError) as error:
             return _reply(Failure(f"malformed request: {error}"), 400)
         except (NotAllowed, CertificateError) as error:
@@ -141,6 +173,17 @@ class Service:
         except sqlite3.Error as error:
             _log.error("cannot write the register: %s", error)
             return _reply(Failure(f"the service cannot write its register: {error}"), 503)
+
+    async def _catches_up(self) -> bool:
+        """With what it has heard of by now. While the other copies are busy, there is ever more."""
+        gaps = self._issuer.gaps
+        wanted = gaps.missing()
+        with suppress(TimeoutError):
+            async with asyncio.timeout(self._lag_s):
+                while self._register.was_emptied or gaps.lacking(wanted):
+                    await asyncio.sleep(_LOOK_S / 10)
+                return True
+        return False
 
     def _durably(self, work: Callable[[], _Result]) -> asyncio.Future[_Result]:
         """Its result comes once its changes are on the disk. All that wait share one commit."""
@@ -198,7 +241,8 @@ class Service:
         return response
 
     async def _health(self, _: web.Request) -> web.Response:
-        warnings = [*self._failures.values(), *[REFUSAL] * bool(self._issuer.gaps)]
+        gaps = [] if await self._catches_up() else [REFUSAL]
+        warnings = [*self._failures.values(), *gaps]
         return _reply({"delegation": self._issuer.given.number, "warnings": warnings})
 
     # Its files
@@ -237,39 +281,56 @@ class Service:
         given = request.headers.get("Authorization", "").encode(errors="replace")
         if not hmac.compare_digest(given, f"Bearer {self._issuer.password}".encode()):
             return _reply(Failure("only a copy of this service may read that"), 403)
-        own, after = self._register.id, self._register.after
-        can_fill = False
-
-        def read(issuer: Issuer, read_to: dict[str, int]) -> tuple[str, list[Phone]]:
-            nonlocal can_fill
-            issuer.gaps.hear(read_to)
-            can_fill = issuer.gaps.can_fill(read_to)
-            return own, after(read_to.get(own, 0))
-
-        response = await self._call(dict[str, int], read, request)
-        if not can_fill:
+        response = await self._call(dict[str, int], self._page, request)
+        if self._issuer.gaps:
             response.headers[_HAS_GAPS] = "yes"
         return response
+
+    def _page(self, issuer: Issuer, read_to: dict[str, int]) -> _Page | tuple[str, list[Phone]]:
+        register = self._register
+        row = read_to.get(register.id, 0)
+        if _WANTS_MARKS not in read_to:
+            issuer.gaps.hear(read_to)
+            return register.id, register.after(row)
+        marks = register.marks()  # before the phones, since another process may add to both
+        run, missing = register.last_run, issuer.gaps.missing()
+        phones = register.after(register.kept_of(row, read_to.get(_RUN_OF + register.id, 0)))
+        return _Page(register.id, phones, run, marks, missing, register.was_emptied)
 
     async def _follow(
         self, session: aiohttp.ClientSession, url: str, trust: Callable[[], ssl.SSLContext | bool]
     ) -> None:
         headers = {"Authorization": f"Bearer {self._issuer.password}"}
+        register, gaps = self._register, self._issuer.gaps
         while True:
-            read_to, wanted = self._register.read_to(), self._issuer.gaps.wanted()
+            read_to = register.read_to() | register.numbers(_RUN_OF) | {_WANTS_MARKS: 1}
             async with session.post(
-                f"{url}/v1/signed", json=read_to | wanted, headers=headers, ssl=trust()
+                f"{url}/v1/signed", json=read_to, headers=headers, ssl=trust()
             ) as reply:
                 reply.raise_for_status()
-                copy, phones = msgspec.json.decode(await reply.read(), type=tuple[str, list[Phone]])
-            if phones:
-                await self._durably(partial(self._hear, copy, phones))
-            if len(phones) < PAGE:
-                # A copy that is empty may have lost its whole folder, and not know yet.
-                is_whole = _HAS_GAPS not in reply.headers and (phones or copy in read_to)
-                if is_whole and self._issuer.gaps:
-                    await self._durably(partial(self._issuer.gaps.fill, wanted))
+                page = msgspec.json.decode(await reply.read(), type=_Page)
+            if page.was_emptied is None:  # it is of 0.9.0, whose marks name its rows
+                page.was_emptied = _HAS_GAPS in reply.headers
+                row = page.phones[-1].id if page.phones else read_to.get(page.copy, 0)
+                page.marks = {page.copy: row}
+            is_news = beyond(page.marks, register.marks()) or gaps.is_news(page.missing)
+            if page.phones or is_news or register.was_emptied:
+                await self._durably(partial(self._take_page, page))
+            if len(page.phones) < PAGE:
                 return
+
+    def _take_page(self, page: _Page) -> None:
+        register = self._register
+        if page.phones:
+            self._hear(page.copy, page.phones)
+            runs = register.numbers(_RUN_OF) | {_RUN_OF + page.copy: page.run}
+            register.note_numbers(_RUN_OF, runs)
+        if len(page.phones) < PAGE:
+            register.add_marks(page.marks)
+            self._issuer.gaps.expect(page.missing)
+            # A copy that is empty may have lost its whole folder, and not know yet.
+            if page.copy in register.read_to() and not page.was_emptied:
+                register.refilled()
 
     def _hear(self, copy: str, phones: list[Phone]) -> None:
         for phone in phones:

@@ -19,7 +19,7 @@ from typing import Final
 
 import msgspec
 
-from hivewise.api.enrolment import PROOF, Application, News, Visit, checksum
+from hivewise.api.enrolment import MARK, PROOF, Application, News, Visit, checksum
 from hivewise.api.errors import HivewiseError, NotAllowed, Unavailable
 from hivewise.files.table import FileError
 from hivewise.maps.body import install
@@ -61,7 +61,7 @@ _log = logging.getLogger(__name__)
 
 
 class _Notes(msgspec.Struct):
-    """Losing them costs only a longer reply at the next visit."""
+    """Losing them costs a longer reply at the next visit, and a witness to the service's marks."""
 
     visited_at: float = 0.0
     due_at: float = 0.0
@@ -77,6 +77,10 @@ class _Notes(msgspec.Struct):
         self.retired = list(dict.fromkeys(self.retired + news.retired))
         others = [each for each in self.read_to.items() if each[0] not in news.read_to]
         self.read_to = dict([*others, *news.read_to.items()][-_MOST_REGISTERS:])
+
+
+def _marks_in(read_to: dict[str, int]) -> dict[str, int]:
+    return {key: count for key, count in read_to.items() if key.startswith(MARK)}
 
 
 class Enrolling:
@@ -110,7 +114,8 @@ class Enrolling:
 
     @asynccontextmanager
     async def keeping(self, device: Device) -> AsyncIterator[None]:
-        if device.peering.credentials.identity.lacks_pseudonym:
+        # A box has marks to show, in case the service has been restored meanwhile.
+        if self._config.kind == "fog" or device.peering.credentials.identity.lacks_pseudonym:
             self._notes.due_at = 0.0
         device.enrolment_due_in_s = lambda: (
             0.0 if self._is_visiting else self._due_in_s(device.peering.credentials)
@@ -209,10 +214,8 @@ class Enrolling:
         if not self._has_checked_lists:
             # The node saves its lists a little later than these notes, or may have lost them.
             if notes.taken is None or known.retired_count < notes.taken:
-                notes.read_to, notes.due_at = (
-                    {},
-                    0.0 if notes.read_to or notes.taken else notes.due_at,
-                )
+                notes.due_at = 0.0 if notes.read_to or notes.taken else notes.due_at
+                notes.read_to = _marks_in(notes.read_to)
             self._has_checked_lists, notes.taken = True, known.retired_count
         if notes.retired:
             for signed in notes.retired:
@@ -304,7 +307,8 @@ class Enrolling:
         notes.visited_at, notes.life_s = time.time(), news.life_s
         notes.due_at = notes.visited_at + news.again_s * random.uniform(1, 1.1)
         notes.revoked = checksum(news.revoked) if news.revoked else notes.revoked
-        if any(files.values()) or self._config.kind == "phone":  # a box calls every few seconds
+        # A box calls every few seconds, so it saves only what it cannot be told again.
+        if any(files.values()) or _marks_in(news.read_to) or self._config.kind == "phone":
             self._save()
 
     def _save(self) -> None:
