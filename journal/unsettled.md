@@ -1,5 +1,7 @@
 # The first days of a change
 
+Its test has since been replaced by [a check of the result](checked-result.md). How many experts must say so is as below.
+
 ## The problem
 
 Three commuters took 120 s, and 70 s once the school holidays began. For four to six days they were answered with 120 s and no label, though each device held two or three trips that said otherwise.
