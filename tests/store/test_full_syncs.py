@@ -39,7 +39,15 @@ def test_controls_erases_and_deposits_go_past_the_drives_cache(apple, start, dat
     erase(store, segments=[1])
     (rows := RowFile(data / "deposits")).load(lambda _: False)
     rows.write({b"key": b"value"})
-    names = "controls.1", "controls.2", "erased", "erased-rows", "acknowledged", "deposits", "."
+    names = (
+        "controls.1",
+        "controls.2",
+        "erased-trips",
+        "erased-rows",
+        "acknowledged",
+        "deposits",
+        ".",
+    )
     assert {(data / name).stat().st_ino for name in names} <= apple.full
     assert not apple.plain
 

@@ -283,7 +283,8 @@ def test_erasing_everything_needs_no_room(store, start, data):
     with files_limited_to(0):
         assert erase(store) == Erased(6)
         assert not shown(store) and b"trip-" not in files_of(data)
-    assert add(store, 55, 60, 65) and start().count == 3
+    assert not add(store, 55, 60, 65)  # though no hash of them could be kept
+    assert add_anew(store, 55, 60, 65) and start().count == 3
 
 
 CONTROLS = {

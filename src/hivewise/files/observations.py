@@ -45,22 +45,27 @@ _JSON_SUFFIXES: Final = (".jsonl", ".ndjson", ".json")
 _OBJECT: Final = msgspec.json.Decoder(dict[str, Any], float_hook=Decimal)  # keeps a long id exact
 
 
-class _Documented(msgspec.Struct, forbid_unknown_fields=True, gc=False):
+class _OfImport(msgspec.Struct, kw_only=True, gc=False):
+    """The fields that no file has as a column."""
+
+    repeat: int = 0
+    map_told: bool = False
+    if_erased: Literal["store"] | None = None
+    logged_road: tuple[int | str, int | str, int | str, float, float, float] | None = None
+
+
+class _Documented(_OfImport, forbid_unknown_fields=True, gc=False):
     segment: int | str
     time: str
     weather: Weather
     seconds: float
     id: str = ""
-    repeat: int = 0
     mode: Mode | None = None
     source: str = ""
     journey: str = ""
     paused: bool = False
     ongoing: bool | None = None
     next_segment: int | str = ""
-    map_told: bool = False
-    if_erased: Literal["store"] | None = None
-    logged_road: tuple[int | str, int | str, int | str, float, float, float] | None = None
 
 
 def read_observations(path: Path, city: CityMap | None, zone: tzinfo) -> Iterator[Observation]:
@@ -240,14 +245,23 @@ def parse_observation(fields: Mapping[str, object], zone: tzinfo) -> Observation
             if column_name(key[:64]) not in _Documented.__struct_fields__:
                 raise ValueError(f"field {key[:40]!r} is not one of {', '.join(_KEYS)}") from None
         segment, time, weather, seconds = _trip(cells, zone)
-        return Observation(segment, time, weather, seconds, cells[4] or None, 0, *_told(cells))
+        given = {column_name(key[:64]): value for key, value in fields.items() if value is not None}
+        how = msgspec.convert(given, _OfImport)  # its error is a ValueError that names the field
+        told = _told(cells)
+        id = cells[4] or None
+        return Observation(segment, time, weather, seconds, id, how.repeat, *told, *_of_a_file(how))
     segment = o.segment if isinstance(o.segment, int) else integer(o.segment, "segment")
     time, id = city_time(o.time.strip(), zone), o.id.strip() or None
     exit = None if o.next_segment == "" else integer(str(o.next_segment), "next_segment")
     told = o.mode, o.source.strip() or None, o.journey.strip() or None, o.paused, o.ongoing, exit
+    return Observation(segment, time, o.weather, o.seconds, id, o.repeat, *told, *_of_a_file(o))
+
+
+def _of_a_file(
+    o: _OfImport,
+) -> tuple[bool, Literal["store"] | None, tuple[int, int, int, float, float, float] | None]:
     was = o.logged_road  # long ids come as strings
-    of_a_file = o.map_told, o.if_erased, was and (int(was[0]), int(was[1]), int(was[2]), *was[3:])
-    return Observation(segment, time, o.weather, o.seconds, id, o.repeat, *told, *of_a_file)
+    return o.map_told, o.if_erased, was and (int(was[0]), int(was[1]), int(was[2]), *was[3:])
 
 
 def _trip(cells: Sequence[str], zone: tzinfo) -> tuple[int, datetime, Weather, float]:

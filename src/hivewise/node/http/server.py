@@ -2,6 +2,7 @@
 
 import asyncio
 import hmac
+import logging
 import ssl
 import time
 from collections.abc import Collection, Iterator
@@ -14,6 +15,7 @@ from typing import TYPE_CHECKING, Final
 
 import msgspec
 from aiohttp import web
+from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 
 from hivewise.api import stream
@@ -40,6 +42,16 @@ if TYPE_CHECKING:
 MAX_UPLOADS: Final = 4
 """Long bodies that are read and held at once. Others wait their turn, unread."""
 _WRITE_BYTES: Final = 256 << 10
+
+
+def _is_well_formed(record: logging.LogRecord) -> bool:
+    """The error for a malformed request quotes it, and so a question, a token or a ride."""
+    error = record.exc_info[1] if record.exc_info else None
+    return not isinstance(error, (HttpProcessingError, web.RequestPayloadError))
+
+
+_log = logging.getLogger(__name__)
+_log.addFilter(_is_well_formed)
 
 
 class Server:
@@ -80,7 +92,9 @@ class Server:
         app.router.add_get("/metrics", self._metrics)
         app.router.add_get("/openapi.json", self._openapi)
         app.on_shutdown.append(self._close_streams)
-        runner = web.AppRunner(app, access_log=None, shutdown_timeout=1.0, auto_decompress=False)
+        runner = web.AppRunner(
+            app, access_log=None, logger=_log, shutdown_timeout=1.0, auto_decompress=False
+        )
         await runner.setup()
         closing.push_async_callback(runner.cleanup)
         assert runner.server is not None

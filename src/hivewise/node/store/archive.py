@@ -38,6 +38,10 @@ _IN_DOUBT: Final = (
     "it is from the time of an earlier map, on which its segment's id may have named another road;"
     " say which map's ids the file has, with `hivewise observe --map FILE`"
 )
+_MAY_BE_ERASED: Final = (
+    "it may have been erased, by an erase that had no room on the disk to note its rows; if it is"
+    ' to be stored, give --with-erased, or set its if_erased to "store"'
+)
 
 Result = TypeVar("Result")
 _ByZone: TypeAlias = dict[int | None, dict[Context, Estimate | None]]
@@ -254,7 +258,9 @@ class Archive:
     def _store_group(self, group: list[_Waiting]) -> list[Receipt | Exception]:
         """On the worker's thread."""
         receipts, _ = self.store.add([some for some, _, _ in group], group[0][1])
-        return [
-            BadObservations(_IN_DOUBT, receipt.ambiguous) if receipt.ambiguous else receipt
-            for receipt in receipts
-        ]
+        return [_refusal(receipt) or receipt for receipt in receipts]
+
+
+def _refusal(receipt: Receipt) -> BadObservations | None:
+    reasons = (_IN_DOUBT, receipt.ambiguous), (_MAY_BE_ERASED, receipt.unsure)
+    return next((BadObservations(why, places) for why, places in reasons if places), None)

@@ -132,7 +132,7 @@ class Store:
         self._private = private = self._private_roads(ids)
         state = replace(startup.obeying(state, wishes), line=state.line or new_line())
         state = state.with_pause(private.shares).with_rides_key()
-        erased_rows = ErasedRows(self._tally.path.parent, wishes.secret)
+        erased_rows = ErasedRows(self._tally.path.parent, wishes.secret, self._is_box)
         if on_disk is not None and (wishes.emptied or wishes.erased):
             erased_rows.note_erases(on_disk.revision)
         self._stored = stored = StoredModel(

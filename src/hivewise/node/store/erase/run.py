@@ -5,12 +5,13 @@ rows is left. The rows are deleted, the model learns their roads again, and last
 wherever they lay. A restart takes it up at any point.
 """
 
+import shutil
 import zlib
 from bisect import bisect_right
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
-from datetime import date, datetime, tzinfo
+from datetime import datetime, tzinfo
 from functools import cached_property, partial
 from typing import Final
 from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
@@ -25,9 +26,11 @@ from hivewise.node.store.erase.by_name import Names, has_plain_ids, in_full
 from hivewise.node.store.learn.stored_model import StoredModel
 from hivewise.node.store.rider.controls import ControlFiles
 from hivewise.node.store.rider.settings import Pinned, Wishes, past_the_gap
+from hivewise.node.store.rows.erased_periods import Period, spanning
+from hivewise.node.store.rows.observation import time_of
 from hivewise.node.store.rows.roads import RoadKey, Roads
 from hivewise.node.store.rows.table import Trip, microseconds
-from hivewise.node.store.sqlite.database import Database, StoreError, StoreUnwritable
+from hivewise.node.store.sqlite.database import Database, StoreError, StoreUnwritable, explained
 
 SLICE: Final = 5000
 """The most rows that one commit deletes."""
@@ -42,6 +45,8 @@ _MOST_LISTED: Final = 400
 _LONG_BYTES: Final = 4096
 _MOST_UNPLACED: Final = 100
 _ROADS_A_STATEMENT: Final = 5000
+_SPARE_BYTES: Final = 1 << 20
+"""An erasure's hashes must leave so much of the disk for its commits, and a fifth of its room."""
 
 
 @dataclass(eq=False)
@@ -62,10 +67,16 @@ class _Job:
     """Whether its caller may have been told that the rows are erased."""
     doomed: set[RoadKey] | None = None
     """The roads that may still have some of its rows, once that has been looked up."""
-    fingerprints: set[bytes] | None = None
-    """If it is for erasures that are done again, it takes the rows that have these."""
+    was_erased: Callable[[bytes], bool] | None = None
+    """If it is for erasures that are done again, it takes the rows whose fingerprints pass this."""
     numbers: list[int] | None = None
     """Of the rows that may have its ids, once that has been looked up."""
+    sizes: list[int] | None = None
+    """Of the files of erased rows, before it added to them."""
+    periods: list[Period] = field(default_factory=list)
+    """In which the rows lay that it has deleted."""
+    is_cramped: bool = False
+    """Whether those stand in for its hashes, for lack of room."""
 
     @cached_property
     def names(self) -> Names:
@@ -75,10 +86,7 @@ class _Job:
 def _job_for(erasure: Pinned, ids: AppIds, roads: Roads) -> _Job:
     if (place := erased_roads.roads_of(erasure, ids, roads.with_exits_in_use())) is None:
         return _Job(erasure, None)
-    driven = place & roads.in_use()
-    # The turns into a road that is emptied go with it, and no row need be written for that.
-    exits = place - driven if _has_only_a_place(erasure) else place
-    return _Job(erasure, driven, exits, roads.turning_into(exits))
+    return _Job(erasure, place & roads.in_use(), place, roads.turning_into(place))
 
 
 def _has_only_a_place(e: Pinned) -> bool:
@@ -272,30 +280,31 @@ class Eraser:
         if erasure.ids is not None:
             job.numbers = table.named(erasure.ids) if job.numbers is None else job.numbers
             first, last = (bisect_right(job.numbers, number) for number in (after, end))
-            trips = table.numbered(job.numbers[first : min(last, first + most)])
+            numbers = job.numbers[first : min(last, first + most)]
         else:
             end = min(end, after + most * _SEARCHED_A_ROW)
             sql = f"SELECT number FROM trips WHERE {_roughly(job)} ORDER BY number LIMIT {most}"
-            trips = table.numbered([n for (n,) in self._database.select(sql, after, end)])
+            numbers = [n for (n,) in self._database.select(sql, after, end)]
         zone = table.zone
         if erasure.zone != str(zone):
             with suppress(ZoneInfoNotFoundError, ValueError):
                 zone = ZoneInfo(erasure.zone)
-        reached = max(trip.number for trip in trips) if len(trips) == most else end
-        return [trip for trip in trips if _matches(job, trip, zone)], reached
+        # By the numbers that were tried, since an erasure ahead may have taken some of their rows.
+        reached = numbers[-1] if len(numbers) == most else end
+        return [trip for trip in table.numbered(numbers) if _matches(job, trip, zone)], reached
 
     def _takes(self, job: _Job, trip: Trip) -> bool:
-        if job.fingerprints is None:
+        if job.was_erased is None:
             return job.roads is None or trip.road in job.roads
         names = trip.content(), trip.numbered_content(), trip.counted_content()
-        return not job.fingerprints.isdisjoint(map(self._controls.fingerprint, names))
+        return any(map(job.was_erased, names))
 
     def _takes_turn(self, job: _Job, trip: Trip) -> bool:
         if trip.exit is None or not trip.content():
             return False
-        if job.fingerprints is None:
+        if job.was_erased is None:
             return self._stored.roads.exit_of(trip.road, trip.exit) in job.exits
-        return self._controls.fingerprint(_turn_of(trip)) in job.fingerprints
+        return job.was_erased(_turn_of(trip))
 
     def _delete_slice(self, job: _Job) -> bool:
         """Returns whether that was the last."""
@@ -304,6 +313,7 @@ class Eraser:
         is_whole = is_whole and all(
             roads.filed(s) <= (job.roads or set()) for s in roads.filed_under(job.roads)
         )
+        self._mind_room(job)
         while True:
             near, done = self._find_with_leading(job, job.done, self._most)
             found = [trip for trip in near if self._takes(job, trip)]
@@ -311,10 +321,7 @@ class Eraser:
             is_last = done >= self._last_for(job)
             try:
                 if found or turning or is_last:
-                    record = self._recorder(job, found, turning, is_last)
-                    self._stored.delete(
-                        [found], record, turning, more=not is_last, whole_roads=is_whole
-                    )
+                    self._commit(job, found, turning, is_last, is_whole)
                 break
             except StoreUnwritable:
                 if len(found + turning) <= _SMALLEST_SLICE:
@@ -325,6 +332,42 @@ class Eraser:
         if job is not self._again:
             self.on_erased(found)
         return is_last
+
+    def _commit(
+        self, job: _Job, found: list[Trip], turning: list[Trip], is_last: bool, is_whole: bool
+    ) -> None:
+        stored, record = self._stored, self._recorder(job, found, turning, is_last)
+        sizes, before = stored.erased_rows.sizes(), stored.state.erased
+        job.sizes = job.sizes or sizes
+        # A false date must not shut out all that is to come.
+        end, apps_only = stored.model.today.toordinal() * _DAY_US, _is_of_whole_logs(job.erasure)
+        forms = (trip.form() for trip in found if trip.content() and trip.time < end)
+        periods = spanning([*job.periods, *(Period(apps_only, f[1], f[2], f[2]) for f in forms)])
+        if job.is_cramped:
+            stored.erased_rows.periods.change(job.periods, periods)
+        job.periods = periods
+        try:
+            stored.delete([found], record, turning, more=not is_last, whole_roads=is_whole)
+        except StoreUnwritable:
+            # The next try writes them again. But a commit may fail when it is already in the file.
+            if job is not self._again and not self._database.has_changed():
+                stored.erased_rows.cut_back(sizes)
+                self._controls.fingerprints.drop(before)
+            raise
+
+    def _mind_room(self, job: _Job) -> None:
+        """Deleted rows free no room on the disk. So before hashes fill it, they are given up."""
+        if job.count and job.sizes and not job.is_cramped:
+            erased = self._stored.erased_rows
+            taken = sum(erased.sizes()) - sum(job.sizes)
+            if taken and self._free_bytes() < max(_SPARE_BYTES, taken // 4):
+                erased.periods.change((), job.periods)
+                erased.cut_back(job.sizes)
+                job.is_cramped = True
+
+    def _free_bytes(self) -> int:
+        with explained(self._database.path):
+            return shutil.disk_usage(self._database.path.parent).free
 
     def _recorder(
         self, job: _Job, found: list[Trip], turning: list[Trip], is_last: bool
@@ -337,7 +380,10 @@ class Eraser:
         def keep(first: int, names: list[bytes]) -> None:
             # Those of a missed erasure only count: a later copy may have these rows anew.
             names = [b"missed"] * len(names) if erasure.missed_at else names
-            self._controls.keep_fingerprints(first, names)
+            if job.is_cramped and self._free_bytes() < _SPARE_BYTES:
+                self._controls.fingerprints.drop(first)  # an old copy is then not shared unasked
+            else:
+                self._controls.fingerprints.keep(first, names)
 
         def is_gone(ride: str) -> bool:
             """With any part that could not be timed. An erase by place says nothing of that."""
@@ -362,7 +408,8 @@ class Eraser:
                     for t in trips
                 ]
                 keep(erased, names)
-                self._stored.erased_rows.keep(trips, roads, is_gone, _is_of_whole_logs(erasure))
+                if not job.is_cramped:
+                    self._stored.erased_rows.keep(trips, roads, is_gone, _is_of_whole_logs(erasure))
             elif turning:
                 keep(erased + len(found), list(map(_turn_of, turning)))
             return erased + len(found) + len(turning)
@@ -380,37 +427,40 @@ class Eraser:
         return True
 
     def _empty(self) -> None:
-        stored, wishes = self._stored, self._controls.wishes
-        sends, self._sends = self._sends, []
+        """The store goes last, since a start with none takes the erasure for done."""
+        stored, wishes, erased = self._stored, self._controls.wishes, self._stored.erased_rows
+        sends, at = b"".join(self._sends), self._time_of_emptying()
+        erased.date_sends(at)
         with suppress(StoreError):
-            stored.erased_rows.keep_sends(b"".join(sends))
-            sends = []
-        day = self._date_of_emptying()
+            erased.keep_dated(at, sends)
+            sends = b""
+        if not wishes.erased:
+            self._controls.fingerprints.drop()
+            erased.forget_rows()
+        self._sends = []
         stored.forget_all()
         self._database.destroy()
         with suppress(StoreError):  # a disk that was full has the store's room now
-            stored.erased_rows.keep_sends(b"".join(sends))
-        given = datetime.fromtimestamp(wishes.emptied_at / 1e6, stored.table.zone)
-        stored.erased_rows.date_sends(datetime.combine(day, given.time()))
-        stored.erased_rows.note_day(stored.model.today)
-        if not wishes.erased:
-            self._controls.drop_fingerprints()
-            stored.erased_rows.forget_rows()
+            erased.keep_dated(at, sends)
+        erased.note_day(stored.model.today)
         stored.note_emptied(wishes.emptied, wishes.erased)
 
-    def _date_of_emptying(self) -> date:
+    def _time_of_emptying(self) -> datetime:
         """The clock may be behind. That shows if both a trip and the last change are later."""
-        stored, day = self._stored, 0
+        stored, zone = self._stored, self._stored.table.zone
+        given = datetime.fromtimestamp(self._controls.wishes.emptied_at / 1e6, zone)
+        at = microseconds(datetime.combine(stored.model.today, given.time()))
+        changed = datetime.fromtimestamp(stored.state.changed_at / 1e6, zone).replace(tzinfo=None)
         with suppress(StoreError):
-            changed_on = date(1970, 1, 2).toordinal() + stored.state.changed_at // _DAY_US
-            day = min(changed_on, 1 + stored.table.last_time() // _DAY_US, date.max.toordinal())
-        return date.fromordinal(max(day, stored.model.today.toordinal()))
+            at = max(at, min(microseconds(changed), stored.table.last_time() + 1_000_000))
+        return time_of(at, None, None)
 
     def _erasing_again(self) -> _Job:
         """An old copy of the store has come back, with rows that were erased since."""
-        if not (erased := self._controls.fingerprints(self._stored.state.erased)):
+        missed = range(self._stored.state.erased, self._controls.wishes.erased)
+        if not (was_erased := self._controls.fingerprints.test_for(missed)):
             self._wish(replace(self._controls.wishes, share=False, lost=True))
-        return _Job(Pinned(), None, fingerprints=erased)
+        return _Job(Pinned(), None, was_erased=was_erased or (lambda _: False))
 
 
 def _turn_of(trip: Trip) -> bytes:

@@ -195,7 +195,7 @@ class StoredModel:
                     told = [(one.trip.number, _as_mapped(one)) for one in arrivals]
                     lags = self._freshness.lags_after(told, lags)
                     old = dict(self._freshness.hold(told, held, self.city, ends, lags))
-                    taken = compress(batches, (not (r.conflict or r.ambiguous) for r in receipts))
+                    taken = compress(batches, (not r.is_refusal for r in receipts))
                     self._freshness.end_journeys(chain(*taken), held)
                     free, ended = held.release(uptime_s())
                     legs = [trip for trip in new if trip.number in old]

@@ -12,9 +12,8 @@ A suspension is marked beside the data folder as well, since the stamp may be re
 import os
 import secrets
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from contextlib import suppress
-from hashlib import blake2b
 from pathlib import Path
 from typing import BinaryIO, Final, TypeVar
 
@@ -23,6 +22,7 @@ from msgspec.structs import replace
 
 from hivewise.model.areas import Landmarks
 from hivewise.node.folder import Folder
+from hivewise.node.store.rider.fingerprints import Fingerprints
 from hivewise.node.store.rider.sealed_erasures import SealedErasures
 from hivewise.node.store.rider.settings import Key, Pinned, Stamp, Wishes
 from hivewise.node.store.sqlite.database import StoreError, explained, sealed, unsealed
@@ -38,8 +38,6 @@ from hivewise.pki.stamps import (
     noted_label,
 )
 
-FINGERPRINT_BYTES: Final = 5
-"""Enough to recognise an erased trip, and too few to list the trips from their fingerprints."""
 _PADDED_BYTES: Final = 32_768
 _BLOCK_BYTES: Final = 4096
 _ROWS_A_BYTE: Final = 5
@@ -53,7 +51,6 @@ class ControlFiles:
         self._copies = folder / "controls.1", folder / "controls.2"
         self._no_share = folder / "controls.no-share"
         self._suspended = folder / "controls.suspended"
-        self._fingerprints = folder / "erased"
         self._sealed = SealedErasures(folder)
         self._marks = Path(f"{folder.absolute()}.marks")
         self.wishes = Wishes()
@@ -190,30 +187,9 @@ class ControlFiles:
         """The next `load` then stops sharing."""
         self._mark(self._no_share)
 
-    def fingerprint(self, content: bytes) -> bytes:
-        key = self.wishes.secret
-        return blake2b(content, key=key, digest_size=FINGERPRINT_BYTES, person=b"erased").digest()
-
-    def keep_fingerprints(self, first: int, contents: Iterable[bytes]) -> None:
-        with explained(self._fingerprints), _overwrite(self._fingerprints) as file:
-            file.seek(first * FINGERPRINT_BYTES)
-            file.write(b"".join(sorted(map(self.fingerprint, contents))))
-            sync_file(file)
-
-    def fingerprints(self, first: int) -> set[bytes]:
-        """Of the trips erased from that one on. Empty if some are missing."""
-        start, end = first * FINGERPRINT_BYTES, self.wishes.erased * FINGERPRINT_BYTES
-        with suppress(OSError):
-            if len(kept := self._fingerprints.read_bytes()) >= end:
-                places = range(start, end, FINGERPRINT_BYTES)
-                found = {kept[place : place + FINGERPRINT_BYTES] for place in places}
-                if bytes(FINGERPRINT_BYTES) not in found:  # a hole, where a new file began
-                    return found
-        return set()
-
-    def drop_fingerprints(self) -> None:
-        with explained(self._fingerprints):
-            self._fingerprints.unlink(missing_ok=True)
+    @property
+    def fingerprints(self) -> Fingerprints:
+        return Fingerprints(self._folder, self.wishes.secret)
 
     def _keep_stamp(self) -> None:
         if self._stamp:

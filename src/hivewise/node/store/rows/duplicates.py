@@ -37,6 +37,12 @@ class Receipt(msgspec.Struct, frozen=True):
     """The places of rows whose id may mean either of two roads. None of the batch was stored."""
     erased: list[int] = []
     """The places of those that were erased. They count among the duplicates."""
+    unsure: list[int] = []
+    """The places of those that may have been erased. None of the batch was stored."""
+
+    @property
+    def is_refusal(self) -> bool:
+        return bool(self.conflict or self.ambiguous or self.unsure)
 
 
 class Arrival(msgspec.Struct, gc=False):
@@ -83,9 +89,13 @@ class Admission:
     """Matches arrivals with the stored rows that they may be, and with each other."""
 
     def __init__(
-        self, stored: Iterable[Trip], last_number: int, is_erased: Callable[[Arrival], bool]
+        self,
+        stored: Iterable[Trip],
+        last_number: int,
+        is_erased: Callable[[Arrival], bool],
+        is_unsure: Callable[[Arrival], bool],
     ) -> None:
-        self._is_erased, self._erased = is_erased, set[int]()
+        self._is_erased, self._is_unsure, self._erased = is_erased, is_unsure, set[int]()
         self.new: list[Arrival] = []
         self.relabelled: dict[int, Trip] = {}
         """The stored rows that have changed, as they were before."""
@@ -105,6 +115,9 @@ class Admission:
             return Receipt(0, 0, name_of(o.source, o.id or ""), conflicts)
         if doubtful := self._doubtful(batch):
             return Receipt(0, 0, ambiguous=doubtful)
+        early = ((place, one) for place, one in enumerate(batch) if self._is_unsure(one))
+        if unsure := [n for n, one in early if not self._labelled(one.observation, one.forms)]:
+            return Receipt(0, 0, unsure=unsure)
         known = [place for place, arrival in enumerate(batch) if not self._is_stored_anew(arrival)]
         stored = len(batch) - len(known)
         erased = [place for place in known if id(batch[place]) in self._erased]

@@ -93,6 +93,10 @@ class Roads:
         self._count_set_aside()
 
     @property
+    def city(self) -> CityMap:
+        return self._city
+
+    @property
     def warnings(self) -> list[str]:
         found = [self._set_aside] if self._set_aside else []
         if self.last.segments < _CUT_SHORT * self._segments_before:

@@ -89,12 +89,17 @@ class TripTable:
         stored = {trip.number: trip for trip in self._find(forms, names) if trip.content()}
         last, taken = self.last_number(), Counter[int]()
 
-        def is_erased(one: Arrival) -> bool:
-            o, trip = one.observation, one.trip
-            both = (form for has in (False, True) for form in self._forms(o, trip, trip.road, has))
-            return erased.has(one, meant[trip.sent_as].row, self.roads.last, both, taken)
+        def both(one: Arrival) -> Iterator[Form]:
+            for has_offset in False, True:
+                yield from self._forms(one.observation, one.trip, one.trip.road, has_offset)
 
-        admission = Admission(stored.values(), last, is_erased)
+        def is_erased(one: Arrival) -> bool:
+            return erased.has(one, meant[one.trip.sent_as].row, self.roads, both(one), taken)
+
+        def is_unsure(one: Arrival) -> bool:
+            return bool(erased.periods.kept) and erased.is_unsure_of(one.observation, both(one))
+
+        admission = Admission(stored.values(), last, is_erased, is_unsure)
         receipts = [admission.add(some) for some in arrivals]
         new, before = [one.trip for one in admission.new], admission.relabelled.values()
         changed = [stored[trip.number] for trip in before]
