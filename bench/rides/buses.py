@@ -78,6 +78,16 @@ def positions_of(path: Path) -> list[Position]:
     })  # fmt: skip
 
 
+def along(run: Run, fix: Position, was_late_s: float) -> float | None:
+    """Apart from the product's way to place a fix, so that a change to that moves no ride."""
+    costs = [
+        ((off_m / 30) ** 2 + ((run.late_s(along_m, fix.at_s) - was_late_s) / 600) ** 2, along_m)
+        for off_m, along_m in run.course.trace.passes(fix.place)
+        if off_m <= 100
+    ]
+    return min(costs)[1] if costs else None
+
+
 def rides(
     courses: Courses, day: list[Position]
 ) -> Iterator[tuple[Position, Run, float, float, int]]:
@@ -88,7 +98,7 @@ def rides(
     for (_, trip), fixes in tracks.items():
         run, start, last, late_s = courses.run_of(trip), None, (-1.0, 0), 0.0
         for fix in fixes if run else ():
-            along_m, stops_m = run.locate(fix.place, fix.at_s, late_s), run.course.stops_m
+            along_m, stops_m = along(run, fix, late_s), run.course.stops_m
             if along_m is None or len(stops_m) < 5 or not stops_m[2] < along_m < stops_m[-3]:
                 continue
             if start is None or along_m < last[0] - 100 or fix.at_s > last[1] + GAP_S:

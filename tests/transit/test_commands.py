@@ -2,6 +2,7 @@
 
 import asyncio
 import datetime as dt
+import errno
 import json
 import re
 import shlex
@@ -18,10 +19,13 @@ from typer.testing import CliRunner
 from bench.rides.buses import encoded
 from hivewise.cli import transit
 from hivewise.cli.app import app
-from hivewise.transit.positions import Position, Snapshot
+from hivewise.maps.publishing import publish
+from hivewise.maps.sources import open_map
+from hivewise.transit import feeding
+from hivewise.transit.positions import Position
 from tests.client.conftest import town  # noqa: F401
 from tests.client.town import OWN_HOST, eventually
-from tests.editions.publishing import hivewise
+from tests.editions.publishing import all_hold, hand_to, hivewise
 from tests.rides.grid import place
 from tests.transit.agency import MORNING, WAY, files, journey, write_feed, write_gtfs
 
@@ -96,7 +100,9 @@ async def test_a_tram_waits_out_a_rest_that_earlier_ones_did_not_have(agency):
         said = await hivewise("arrivals", "s8", "latest.pb", "--json", *agency.options)
         return json.loads(said)[0]["learned_share"] > 0.4 and json.loads(said)[0]
 
-    assert (await eventually(learned))["time"] == "2027-01-05T08:28:00+01:00"
+    time = dt.datetime.fromisoformat((await eventually(learned))["time"])
+    leaves = MORNING + DAY + dt.timedelta(minutes=24)
+    assert (time - leaves).total_seconds() == pytest.approx(4 * 81, abs=10)
 
 
 async def test_files_give_each_row_once_whether_they_come_in_parts_or_again(agency):
@@ -203,7 +209,8 @@ async def test_no_row_is_lost_or_doubled_when_the_feeder_or_the_box_is_killed(ag
 
 async def test_it_backs_off_from_a_feed_that_is_down_stale_or_broken(agency, monkeypatch):
     def at(age_s):
-        return encoded(*Snapshot(int(time.time()) - age_s, journey()[0].positions))
+        at_s = int(time.time()) - age_s
+        return encoded(at_s, [journey()[0].positions[0]._replace(at_s=at_s)])
 
     replies = [
         *[web.Response(status=503) for _ in range(3)], web.Response(text="<html>"),
@@ -229,3 +236,64 @@ async def test_it_backs_off_from_a_feed_that_is_down_stale_or_broken(agency, mon
     assert waits_s == [30, 60, 120, 240, 240, 15, 30] and set(keys) == {"12"}
     assert all(cause in said for cause in ("503", "a web page", "60 minutes old"))
     assert "secret" not in said
+
+
+async def test_positions_that_have_frozen_under_a_fresh_header_are_named(agency):
+    now_s = int(time.time())
+    old = encoded(now_s, [journey()[0].positions[0]._replace(at_s=now_s - 1800)])
+    url = await serving(agency, lambda request: web.Response(body=old))
+    assert "30 minutes old" in await failing("arrivals", "s5", url, *agency.options)
+
+
+async def test_a_feed_goes_on_after_the_disk_was_full(agency, monkeypatch):
+    start = dt.datetime.now(dt.UTC) - dt.timedelta(seconds=280)
+    snapshots, replacing = journey(block_s=14, every_s=14, start=start), feeding.replacing
+
+    def write(path):
+        if 5 < len(snapshots) < 15:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        return replacing(path)
+
+    class Time:
+        time = time.time
+
+        def sleep(self, seconds):
+            if not snapshots:
+                raise KeyboardInterrupt
+
+    monkeypatch.setattr(transit, "time", Time())
+    monkeypatch.setattr(feeding, "replacing", write)
+    url = await serving(agency, lambda request: web.Response(body=encoded(*snapshots.pop(0))))
+    said = await failing("feed", url, *agency.options)
+    assert said.count("No space left") == said.count("All is well again") == 1
+    assert (await agency.box.status()).observations == 8
+
+
+async def test_a_station_stands_for_its_platforms(agency):
+    texts = files(kind=0)
+    header, *rows = texts["stops.txt"].splitlines()
+    rows += [rows[5].replace("s5", name) for name in ("central", "unused")]
+    rows[5] += ",central"
+    texts["stops.txt"] = "\n".join([f"{header},parent_station", *rows, ""])
+    write_gtfs(agency.folder / "gtfs.zip", texts)
+    (agency.folder / "latest.pb").write_bytes(encoded(*journey()[9]))
+    assert "due 08:05" in await hivewise("arrivals", "central", "latest.pb", *agency.options)
+    assert "calls at" in await failing("arrivals", "unused", "latest.pb", *agency.options)
+
+
+async def test_hops_are_timed_on_the_edition_of_a_new_timetable(agency):
+    """The line grows by two stops and one moves, while the config keeps its map."""
+    way = [*WAY[:4], (4.2, 0), *WAY[5:], (0, 5), (0, 6), (0, 7), (0, 8)]
+    write_gtfs(agency.folder / "gtfs.zip", way=way, kind=0)
+    write_feed(agency.folder / "first", journey(way=way))
+    assert "lacks 2 of these trips' hops" in await hivewise("feed", "first", *agency.options)
+    before = (await agency.box.status()).observations
+    await hivewise(
+        "map", "build", "gtfs.zip", "--out=new.map", "--after=stops.map", "--retire-many"
+    )
+    for name in "stops.map", "new.map":
+        publish(agency.authority, open_map(agency.folder / name))
+    await all_hold(await hand_to(agency, "box", agency.box), agency.box)
+    write_feed(agency.folder / "next", journey(way=way, start=MORNING + DAY))
+    assert "warning" not in await hivewise("feed", "next", *agency.options)
+    assert (await agency.box.status()).observations == before + 10

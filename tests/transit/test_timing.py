@@ -1,6 +1,7 @@
 """From a timetable and positions to observations, with real feeds' habits."""
 
 import datetime as dt
+import os
 import re
 
 import msgspec
@@ -8,8 +9,10 @@ import pytest
 from google.transit.gtfs_realtime_pb2 import FeedMessage
 
 from bench.rides.buses import encoded
+from hivewise.files.table import FileError
 from hivewise.model.context import MODES
 from hivewise.transit.courses import Courses
+from hivewise.transit.feeding import feeding
 from hivewise.transit.gtfs import read_gtfs
 from hivewise.transit.hops import map_of_stops
 from hivewise.transit.positions import Snapshot, snapshot_of
@@ -142,7 +145,7 @@ def test_a_timetable_reads_the_same_however_it_was_saved(tmp_path):
     ],
 )
 def test_a_broken_timetable_names_the_cause(courses, name, old, new, cause):
-    with pytest.raises(ValueError, match=cause):
+    with pytest.raises(FileError, match=cause):
         courses(texts=files() | {name: files()[name].replace(old, new)})
 
 
@@ -168,3 +171,61 @@ def test_a_cancelled_trip_is_left_out():
     trip = message.entity[0].vehicle.trip
     trip.schedule_relationship = trip.CANCELED
     assert not snapshot_of(message.SerializeToString()).positions
+
+
+def test_an_undated_vehicle_that_stands_for_long_keeps_its_pass(courses):
+    plain, undated = journey(every_s=15), list[Snapshot]()
+    for number, (at_s, [fix]) in enumerate(plain):
+        later_s = range(0, 615, 15) if number == 15 else [600 * (number > 15)]
+        undated += [
+            Snapshot(at_s + s, [fix._replace(at_s=at_s + s, is_dated=False)]) for s in later_s
+        ]
+    assert seconds(timed(courses(), undated)) == pytest.approx([90, 690, *[90] * 6], abs=5)
+
+
+def test_with_no_shape_a_street_that_bends_is_no_detour(courses):
+    made = courses(way=[*WAY[:7], *WAY[9:]], shape=False)  # no stop is at the first corner
+    assert len(timed(made, journey(every_s=10))) == len(made.run_of("t0").course.legs) - 2
+
+
+def test_a_rest_is_no_part_of_a_hop_s_time_on_the_map(courses):
+    texts = files()
+    times = re.sub(r"8:0([5-9]):00", r"8:2\1:00", texts["stop_times.txt"])
+    times = times.replace("8:04:00,8:04:00", "8:04:00,8:24:00").replace("8:10:00", "8:30:00")
+    resting = courses(texts=texts | {"stop_times.txt": times}).run_of("t0")
+    assert resting.course.legs == courses().run_of("t0").course.legs
+
+
+def test_rows_may_leave_out_their_empty_last_cells(tmp_path):
+    texts = files()
+    texts["stop_times.txt"] = texts["stop_times.txt"].replace("\n", ",pickup_type\n", 1)
+    short = read_gtfs(write_gtfs(tmp_path / "short.zip", texts))
+    assert short == read_gtfs(write_gtfs(tmp_path / "plain.zip"))
+
+
+def test_what_0_9_0_may_have_fed_keeps_its_ids(courses, tmp_path):
+    def ids(start):
+        with feeding(tmp_path, "", courses(), "clear") as fed:
+            rows = [row for one in journey(start=start) for row in fed.timing.take(one)]
+            fed.save()
+        return [row.id.endswith(f"-{row.segment:x}-{int(row.time.timestamp()):x}") for row in rows]
+
+    (old := tmp_path / "feed-1.json").write_text('{"seen": {}, "unsent": []}')
+    os.utime(old, (0, MORNING.timestamp() + 3600))
+    assert ids(MORNING + dt.timedelta(1)) == [False] * 8
+    old.unlink()
+    assert ids(MORNING) == [True] * 8
+
+
+def test_a_query_names_a_feed_and_a_new_key_loses_nothing(courses, tmp_path):
+    def opened(query):
+        return feeding(tmp_path, f"http://example.org/positions?{query}", courses(), "clear")
+
+    with opened("agency=A&key=1") as first:
+        for snapshot in journey():
+            first.take(snapshot)
+        first.save()
+        with opened("agency=B") as second:
+            assert not second.progress.unsent
+    with opened("agency=A&key=2") as again:
+        assert len(again.progress.unsent) == 8

@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Final
 
@@ -16,8 +16,9 @@ from hivewise.cli.progress import progress_shown
 from hivewise.cli.show import printable
 from hivewise.files.table import FileError
 from hivewise.files.words import parse_weather
+from hivewise.maps.mapfile import MapFile
 from hivewise.maps.sources import open_map
-from hivewise.node.config import Config, load_config
+from hivewise.node.config import Config, load_config, local_path
 from hivewise.transit.courses import Courses
 from hivewise.transit.gtfs import read_gtfs
 
@@ -49,7 +50,18 @@ def _opened(config: Path | None, gtfs: Path) -> Iterator[tuple[Client, Config, C
             city = open_map(settings.map, settings.map_decimal, settings.map_ragged)
             courses = Courses(read_gtfs(gtfs), city)
     with connect(config, None, None) as client:
-        yield client, settings, courses
+        yield client, settings, _on_the_edition(client, courses)
+
+
+def _on_the_edition(client: Client, courses: Courses) -> Courses:
+    """The config's map may be any earlier one of the network's, whose ids the edition goes on."""
+    with suppress(Unavailable, FileError):  # the box is down, or its folder is another user's
+        status, city = client.status(), courses.city
+        if status.network_map_file and status.network_map != city.digest and not city.is_csv:
+            edition = MapFile(local_path(status.network_map_file))
+            if city.digest in edition.lineage:
+                return Courses(courses.timetable, edition)
+    return courses
 
 
 def _read(source: str | Path, headers: list[str] | None = None) -> "Snapshot":
@@ -65,7 +77,8 @@ def _read(source: str | Path, headers: list[str] | None = None) -> "Snapshot":
         name.strip(): value.strip() for name, _, value in (h.partition(":") for h in headers or ())
     }
     snapshot = positions.snapshot_of(positions.download(source, named))
-    if snapshot.positions and abs(age_s := time.time() - snapshot.at_s) > _STALE_S:
+    newest_s = min(snapshot.at_s, max([fix.at_s for fix in snapshot.positions], default=0))
+    if snapshot.positions and abs(age_s := time.time() - newest_s) > _STALE_S:
         how = f"{abs(age_s) / 60:,.0f} minutes {'old' if age_s > 0 else 'ahead'}"
         raise Unavailable(f"the feed is stale: by this machine's clock its positions are {how}")
     return snapshot
@@ -92,11 +105,11 @@ def feed(
             raise BadRequest("a feed is given to a fog box, and is one URL or some files")
         if not settings.data.is_dir():
             raise Unavailable("start the node first")
-        with feeding(settings.data, url.partition("?")[0], courses, parse_weather(weather)) as fed:
+        with feeding(settings.data, url, courses, parse_weather(weather)) as fed:
             is_whole = (
                 _follow(fed, client, url, headers, every) if url else _import(fed, client, sources)
             )
-    for trouble in _troubles(fed):
+    for trouble in _troubles(fed).values():
         typer.echo(f"warning: {trouble}", err=True)
     counts = {kind: fed.rows[kind] for kind in ("stored", "duplicates", "refused")}
     if as_json:
@@ -109,13 +122,21 @@ def feed(
         raise typer.Exit(1)
 
 
-def _troubles(fed: "Feeding") -> Iterator[str]:
-    fixes = fed.timing.fixes
+def _troubles(fed: "Feeding") -> dict[str, str]:
+    """By their kinds."""
+    fixes, found = fed.timing.fixes, {}
     for kind, why in _TROUBLES.items():
         if 2 * fixes[kind] > fixes["used"]:
-            yield f"{fixes[kind]:,} of {fixes.total():,} positions {why}"
+            found[kind] = f"{fixes[kind]:,} of {fixes.total():,} positions {why}"
+    if (lacking := fed.timing.courses.lacking) and "off_map" not in found:
+        start, end = map(printable, min(lacking))
+        found["lacking"] = (
+            f"the node's map lacks {len(lacking):,} of these trips' hops, such as from {start}"
+            f" to {end}; build it from this timetable, with --after"
+        )
     if fed.rows["refused"]:
-        yield f"the node refused {fed.rows['refused']:,} observations: {fed.refusal}"
+        found["refused"] = f"the node refused {fed.rows['refused']:,} observations: {fed.refusal}"
+    return found
 
 
 def _import(fed: "Feeding", client: Client, sources: list[str]) -> bool:
@@ -144,29 +165,33 @@ def _follow(
     fed: "Feeding", client: Client, url: str, headers: list[str] | None, every_s: float
 ) -> bool:
     """It says when a trouble begins or ends. Only the feed's own troubles make it wait longer."""
-    wait_s, was_troubled = every_s, False
+    wait_s, told = every_s, set[str]()
     while True:
-        troubles = list[str]()
+        troubles = dict[str, str]()
+        fed.timing.go_by(_on_the_edition(client, fed.timing.courses))
         try:
             fed.take(_read(url, headers))
             wait_s = every_s
         except (Unavailable, ValueError) as error:
             wait_s = min(2 * wait_s, _LONGEST_WAIT_S)
-            typer.echo(f"warning: {error}. Trying again in {wait_s:g} s.", err=True)
+            _say(f"warning: {error}. Trying again in {wait_s:g} s.")
         try:
             fed.send(client)
         except Unavailable as error:
-            troubles.append(f"{error}. The observations wait on the disk.")
-        troubles += _troubles(fed)
-        if bool(troubles) != was_troubled:
-            typer.echo(
-                f"warning: {'; '.join(troubles)}" if troubles else "All is well again.", err=True
-            )
-        was_troubled = bool(troubles)
+            troubles["unsent"] = f"{error}. The observations are kept until it can take them."
+        troubles |= _troubles(fed)
+        if troubles.keys() != told:
+            _say(f"warning: {'; '.join(troubles.values())}" if troubles else "All is well again.")
+        told = set(troubles)
         if fed.timing.fixes.total() > _JUDGED_FIXES:
             fed.timing.fixes.clear()
             fed.rows.clear()
         time.sleep(wait_s)
+
+
+def _say(line: str) -> None:
+    with suppress(OSError):  # its log may be on the disk that is full
+        typer.echo(line, err=True)
 
 
 def arrivals(

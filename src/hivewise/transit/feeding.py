@@ -6,7 +6,7 @@ What it has yet to send is on the disk before it is sent, with each vehicle's la
 import fcntl
 from collections import Counter
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Final
 
@@ -30,16 +30,34 @@ _TAKEN: Final = "it has them already, with another weather or by another timetab
 class Progress(msgspec.Struct):
     seen: dict[str, Seen] = {}
     unsent: list[Observation] = []
+    old_ids_s: float | None = None
+    """Until when 0.9.0 fed this box. A file that it wrote has none."""
+
+
+def _load(path: Path) -> Progress:
+    try:
+        progress = msgspec.json.decode(path.read_bytes(), type=Progress)
+    except msgspec.DecodeError as error:
+        raise ValueError(f"{path} is damaged ({error}); delete it to go on") from None
+    if progress.old_ids_s is None:
+        progress.old_ids_s = path.stat().st_mtime
+    return progress
+
+
+def _old_ids_s(folder: Path) -> float:
+    """Of any feed, since what came from a URL may be given again as files."""
+    found = [0.0]
+    for path in folder.glob("feed-*.json"):
+        with suppress(OSError, ValueError):  # that is for its own feed to report
+            found.append(_load(path).old_ids_s or 0.0)
+    return max(found)
 
 
 class Feeding:
     def __init__(self, path: Path, courses: Courses, weather: Weather) -> None:
-        try:
-            saved = path.read_bytes() if path.exists() else b"{}"
-            self.progress = msgspec.json.decode(saved, type=Progress)
-        except msgspec.DecodeError as error:
-            raise ValueError(f"{path} is damaged ({error}); delete it to go on") from None
-        self._path, self.timing = path, Timing(courses, self.progress.seen, weather)
+        self._path, self.progress = path, _load(path) if path.exists() else Progress()
+        self.progress.old_ids_s = _old_ids_s(path.parent)
+        self.timing = Timing(courses, self.progress.seen, weather, self.progress.old_ids_s)
         self.rows, self.refusal = Counter[str](), ""
         """How many were `stored`, `duplicates` or `refused`, and why the last was refused."""
 
@@ -47,11 +65,14 @@ class Feeding:
         self.progress.unsent += self.timing.take(snapshot)
 
     def save(self) -> None:
-        with replacing(self._path) as file:
-            file.write(msgspec.json.encode(self.progress))
+        try:
+            with replacing(self._path) as file:
+                file.write(msgspec.json.encode(self.progress))
+        except OSError as error:
+            raise Unavailable(f"cannot write {self._path}: {error.strerror}") from None
 
     def send(self, client: BlockingClient) -> None:
-        """If the node is down it raises `Unavailable`, and keeps the rest for the next call."""
+        """Raises `Unavailable` if the node is down or the disk full. The rest is then kept."""
         self.save()
         while batch := self.progress.unsent[:BATCH]:
             try:
@@ -68,12 +89,28 @@ class Feeding:
 
 
 @contextmanager
-def feeding(folder: Path, name: str, courses: Courses, weather: Weather) -> Iterator[Feeding]:
-    """Each feed has its own file in the node's folder."""
-    path = folder / f"feed-{id_of(name):x}.json"
+def _locked(path: Path) -> Iterator[None]:
     with path.with_suffix(".lock").open("w") as lock:
         try:
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise Unavailable("another `hivewise feed` is giving this box that feed") from None
+        yield
+
+
+@contextmanager
+def feeding(folder: Path, url: str, courses: Courses, weather: Weather) -> Iterator[Feeding]:
+    """Each URL has its own file in the node's folder, and so have files, which have none.
+
+    A query may name the agency, or hold a key that has since changed. So a new URL takes over
+    the file of one that differs only in that, and is no longer followed.
+    """
+    address, _, query = url.partition("?")
+    stem = f"feed-{id_of(address):x}"
+    path = folder / (f"{stem}-{id_of(query):x}.json" if query else f"{stem}.json")
+    with _locked(path):
+        for earlier in sorted(folder.glob(f"{stem}*.json")):
+            if not path.exists():
+                with suppress(Unavailable, FileNotFoundError), _locked(earlier):
+                    earlier.rename(path)
         yield Feeding(path, courses, weather)

@@ -24,7 +24,8 @@ _Row = TypeVar("_Row")
 _TABLES: Final = "agency", "routes", "trips", "stops", "stop_times", "shapes", "frequencies"
 _FILES: Final = {f"{name}.txt" for name in _TABLES}
 _MOST_BYTES: Final = 2 << 30
-_REST_S: Final = 60
+_DWELL_S: Final = 60
+"""A wait of up to this long is part of the next hop, as at any stop. A longer one is a rest."""
 _MODES: Final[dict[int, Mode]] = {
     **dict.fromkeys((0, 5, *range(900, 907)), "tram"),
     **dict.fromkeys((3, 11, 800, *range(200, 210), *range(700, 717)), "bus"),
@@ -49,8 +50,10 @@ class Trip(NamedTuple):
     """At each stop that has a time. They count from the start of its day, and may pass 24:00."""
     repeats: bool
     """Whether it runs at a frequency, so that its times are only a pattern for each run."""
-    rests: tuple[int, ...]
-    """The places of the stops on its way at which it waits for its time."""
+    rests: dict[int, int]
+    """By their places, the stops on its way at which it rests, and for how many seconds."""
+    sequences: tuple[int, ...]
+    """Each stop's `stop_sequence`."""
 
 
 class Timetable(NamedTuple):
@@ -60,6 +63,8 @@ class Timetable(NamedTuple):
     trips: dict[str, Trip]
     others: set[str]
     """The trips that are of no bus or tram, or have no two times."""
+    stations: dict[str, str]
+    """Of each stop that is a platform."""
 
 
 def is_gtfs(source: Path) -> bool:
@@ -85,14 +90,16 @@ def read_gtfs(source: Path) -> Timetable:
         except (OSError, zipfile.BadZipFile, zlib.error, RuntimeError) as error:
             raise FileError(source, None, f"cannot read it as a GTFS zip: {error}") from None
         except FileError as error:
-            raise ValueError(str(error).replace(folder, str(source))) from None
+            path = Path(str(error.path).replace(folder, str(source)))
+            raise FileError(path, error.line, error.cause) from None
 
 
 def _rows(
     path: Path, make: Callable[..., _Row], required: str, optional: str = ""
 ) -> Iterator[_Row]:
     places = [name for name in required.split() if name.endswith(("_lon", "_lat"))]
-    for line, cells in read_table(path, required.split(), optional.split(), measures=places):
+    rows = read_table(path, required.split(), optional.split(), measures=places, ragged=True)
+    for line, cells in rows:
         try:
             yield make(*cells)
         except ValueError as error:
@@ -114,8 +121,11 @@ def seconds_of(time: str) -> int | None:
 
 
 def _read(folder: Path) -> Timetable:
-    def stop(id: str, lon: str, lat: str) -> tuple[str, Place | None]:
-        return id, _place(lon, lat) if lon or lat else None  # a node within a station has none
+    def stop(id: str, lon: str, lat: str, station: str) -> None:
+        if lon or lat:  # a node within a station has none
+            stops[id] = _place(lon, lat)
+        if station:
+            stations[id] = station
 
     def route(id: str, kind: str, short: str, long: str) -> tuple[str, tuple[str, Mode | None]]:
         return id, (short or long or id, _MODES.get(integer(kind, "route_type")))
@@ -131,8 +141,8 @@ def _read(folder: Path) -> Timetable:
         points[shape].append((integer(place, "shape_pt_sequence"), _place(lon, lat)))
 
     zone = next(_rows(folder / "agency.txt", rules_of, "agency_timezone"), None)
-    placed = _rows(folder / "stops.txt", stop, "stop_id stop_lon stop_lat")
-    stops = {id: place for id, place in placed if place}
+    stops, stations = dict[str, Place](), dict[str, str]()
+    any(_rows(folder / "stops.txt", stop, "stop_id stop_lon stop_lat", "parent_station"))
     names = "route_short_name route_long_name"
     routes = dict(_rows(folder / "routes.txt", route, "route_id route_type", names))
     calls = defaultdict[str, list[tuple[int, str, int | None, int | None]]](list)
@@ -159,8 +169,10 @@ def _read(folder: Path) -> Timetable:
         pattern = Pattern(mode, tuple(one[1] for one in its), shape if shape in shapes else "")
         due_s = its[0][3], *(one[2] for one in its[1:])  # it may rest before it leaves
         pattern = patterns.setdefault(pattern, pattern)
-        rests = [n for n, one in enumerate(its) if n and (one[3] or 0) >= (one[2] or 0) + _REST_S]
-        trips[id] = Trip(name, headsign, pattern, due_s, id in repeated, tuple(rests))
+        waits_s = enumerate([(one[3] or 0) - (one[2] or 0) for one in its[1:-1]], 1)
+        rests = {place: wait_s for place, wait_s in waits_s if wait_s > _DWELL_S}
+        sequences = tuple(one[0] for one in its)
+        trips[id] = Trip(name, headsign, pattern, due_s, id in repeated, rests, sequences)
     if zone is None or not trips:
         raise FileError(folder, None, "it has no agency, or no trip of a bus or tram")
-    return Timetable(zone, stops, shapes, trips, others)
+    return Timetable(zone, stops, shapes, trips, others, stations)

@@ -27,12 +27,16 @@ def trace_of(timetable: Timetable, pattern: Pattern) -> tuple[Trace, list[float]
     return trace, trace.in_order(stops) if pattern.shape else trace.along_m
 
 
-def due_at_each(trip: Trip, stops_m: Sequence[float]) -> list[float]:
-    """A stop with no time, or with the minute of the one before, is given one by its distance."""
-    timed: list[tuple[float, float]] = []
-    for along_m, due_s in zip(stops_m, trip.due_s, strict=True):
-        if due_s is not None and (not timed or due_s > timed[-1][1]):
-            timed.append((along_m, due_s))
+def running_to_each(trip: Trip, stops_m: Sequence[float]) -> list[float]:
+    """When it would be at each stop if it did not rest on its way.
+
+    A stop with no time, or with the minute of the one before, is given one by its distance.
+    """
+    timed, rested_s = list[tuple[float, float]](), 0
+    for place, (along_m, due_s) in enumerate(zip(stops_m, trip.due_s, strict=True)):
+        if due_s is not None and (not timed or due_s - rested_s > timed[-1][1]):
+            timed.append((along_m, due_s - rested_s))
+        rested_s += trip.rests.get(place, 0)
     timed[-1] = stops_m[-1], timed[-1][1]
     marks, times_s = zip(*timed, strict=True)
     return [between(along_m, marks, times_s) for along_m in stops_m]
@@ -44,7 +48,7 @@ def map_of_stops(timetable: Timetable, modes: Collection[Mode]) -> CityMap:
     first: dict[tuple[Mode, str, str], tuple[Trace, float, float]] = {}
     for trip in [trip for trip in timetable.trips.values() if trip.pattern.mode in modes]:
         trace, stops_m = traced(trip.pattern)
-        calls = zip(trip.pattern.stops, stops_m, due_at_each(trip, stops_m), strict=True)
+        calls = zip(trip.pattern.stops, stops_m, running_to_each(trip, stops_m), strict=True)
         for (start, from_m, from_s), (end, to_m, to_s) in pairwise(calls):
             first.setdefault(hop := (trip.pattern.mode, start, end), (trace, from_m, to_m))
             times_s[hop].append(to_s - from_s)

@@ -25,6 +25,9 @@ class Position(NamedTuple):
     """If not, it has the message's time, and may be an old one again."""
     start: str = ""
     """When its run was due to begin, which tells the runs of a trip that repeats apart."""
+    sequence: int = -1
+    stop: str = ""
+    """The `stop_sequence` and the id of the stop that it is at or heading for, if the feed says."""
 
 
 class Snapshot(NamedTuple):
@@ -72,6 +75,7 @@ def snapshot_of(content: bytes) -> Snapshot:
             one.vehicle.id or one.vehicle.label or id, one.trip.trip_id, one.timestamp or at_s,
             (one.position.longitude, one.position.latitude), bool(one.timestamp),
             one.trip.start_time,
+            one.current_stop_sequence if one.HasField("current_stop_sequence") else -1, one.stop_id,
         )
         for id, one in vehicles
         if (one.timestamp or at_s) in _YEARS_S and one.trip.trip_id

@@ -3,7 +3,7 @@
 from bisect import bisect_right
 from collections.abc import Sequence
 from itertools import accumulate, pairwise
-from math import cos, inf, radians, remainder
+from math import cos, radians, remainder
 from typing import Final
 
 from hivewise.model.lines import DEGREE_M
@@ -40,14 +40,15 @@ class Trace:
 
     def passes(self, place: Place) -> list[tuple[float, float]]:
         """Each time that the line comes closest: how far from the place, and how far along."""
-        point, nearest = self._flat(place), [(inf, 0.0)]
+        point, found, was_nearing = self._flat(place), [], True
         for (start, end), along_m in zip(pairwise(self._points), self.along_m, strict=False):
             if way := end - start:
-                share = min(max(((point - start) / way).real, 0.0), 1.0)
-                nearest.append((abs(start + share * way - point), along_m + share * abs(way)))
-        nearest.append((inf, 0.0))
-        threes = zip(nearest, nearest[1:], nearest[2:], strict=False)
-        return [one for last, one, next in threes if last[0] >= one[0] <= next[0]] or [(inf, 0.0)]
+                share = ((point - start) / way).real
+                if 0 < share < 1 or (share <= 0 and was_nearing):
+                    share = max(share, 0.0)
+                    found.append((abs(start + share * way - point), along_m + share * abs(way)))
+                was_nearing = share >= 1
+        return found + [(abs(self._points[-1] - point), self.along_m[-1])] * was_nearing
 
     def in_order(self, places: Sequence[Place]) -> list[float]:
         """How far along each is. A loop or a spur passes some twice."""
