@@ -155,7 +155,7 @@ def test_fixes_that_come_twice_cost_nothing():
 def test_times_that_a_spreadsheet_cut_to_minutes_keep_the_fixes_order():
     fixes = drive(ZIGZAG[::-1], block_s=30, every_s=5)
     cut = [replace(fix, time=fix.time.replace(second=0)) for fix in fixes]
-    assert matched(cut) == matched(fixes[::12])
+    assert matched(cut) == matched(fixes)
     assert matched(cut)[1] == inner(8, 30)
 
 

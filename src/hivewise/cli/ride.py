@@ -106,7 +106,7 @@ def match(
         if not (found := finished(match_ride(roads, timed, by))):
             raise FileError(trace, None, off_the_map(roads, timed, by))
     legs = []
-    for road, enters_s, seconds, _ in found:
+    for road, enters_s, seconds, *_ in found:
         time = dt.datetime.fromtimestamp(enters_s, clock).replace(tzinfo=zone)
         legs.append(RideLeg(road.segment, time, seconds))
     if as_json:

@@ -25,6 +25,8 @@ _LONGEST_S: Final = 20.0
 """A longer row is a burst only at twice the hurried speed. A quick recorder may simply pause."""
 _STAMPING_S: Final = 0.15
 """Fixes that come more slowly, at a speed that a rider could keep, may be a quick recorder's."""
+_QUICKEST_S: Final = 0.035
+"""No receiver gives fixes so quickly."""
 _COVERED: Final = 0.75
 """A row ends in live fixes if so many, at their pace, would fill this share of its time."""
 _UNEVEN: Final = 0.15
@@ -57,19 +59,11 @@ def without_bursts(
             starts += _first_live(times, first, end)
             yield
     starts = [*sorted(starts), len(times), len(times)]
-    for count, (first, end) in enumerate(pairwise(starts[:-1])):
-        row, lasts_s = range(first, end), times[end - 1] - times[first]
-        silence_s = max(
-            times[first] - times[max(first - 1, 0)],
-            times[min(end, len(times) - 1)] - times[end - 1],
-        )
-        way_m, hurried_m = dist(points[first], points[end - 1]), hurried_m_s * lasts_s
-        step_s = _AT_ONCE_S if way_m > hurried_m else _STAMPING_S
-        is_brief = lasts_s <= min(max(_HURRIED_S, step_s * len(row)), _LONGEST_S)
-        is_leap = way_m > 2 * hurried_m
-        # The silence before a ride's first burst is not on record.
-        is_apart = _APART * lasts_s < silence_s or (is_leap and not first and 3 < end < len(times))
-        if len(row) > 1 and is_apart and (is_brief or is_leap):
+    rows = [range(first, end) for first, end in pairwise(starts[:-1])]
+    stamped = yield from _stamped_on_arrival(points, times, rows, hurried_m_s)
+    for count, row in enumerate(rows):
+        first, end = row.start, row.stop
+        if first in stamped:
             bursts[len(true)] = end - 1
             true.append((_newest(points, row, range(end, starts[count + 2])), times[first]))
             yield
@@ -96,6 +90,39 @@ def without_bursts(
         if not place % _FIXES_A_STEP:
             yield
     return [points[fix] for fix in fixes], times, doubts
+
+
+def _stamped_on_arrival(
+    points: list[Point], times: list[float], rows: list[range], hurried_m_s: float
+) -> Steps[set[int]]:
+    """The first fixes of the rows that are bursts.
+
+    Times that give a possible speed are true, unless the ride has others that cannot be, and that
+    came at about the same rate. Then the app stamps fixes on arrival, and the rider was only slow.
+    """
+    steps_s, slowest_s = dict[int, float](), -inf
+    for count, row in enumerate(rows):
+        if not count % _FIXES_A_STEP:
+            yield
+        if len(row) < 2:
+            continue
+        first, last = row[0], row[-1]
+        sides = (max(first - 1, 0), first), (last, min(last + 1, len(times) - 1))
+        silence_s, gap_m = max((times[b] - times[a], dist(points[a], points[b])) for a, b in sides)
+        lasts_s, way_m = times[last] - times[first], dist(points[first], points[last])
+        is_hurried, is_leap = (way_m > n * hurried_m_s * lasts_s for n in (1, 2))
+        most_s = len(row) * (_AT_ONCE_S if is_hurried else _STAMPING_S)
+        is_brief = lasts_s <= min(max(_HURRIED_S, most_s), _LONGEST_S)
+        # The silence before a ride's first burst is not on record.
+        is_first = is_leap and not first and 3 <= last < len(times) - 1
+        if (_APART * lasts_s < silence_s or is_first) and (is_brief or is_leap):
+            step_s = lasts_s / (len(row) - 1)
+            steps_s[first] = step_s if lasts_s > _HURRIED_S else 0.0  # too brief to show a rate
+            # Nobody stands, and is at once at a hurried speed. In a tunnel they get further.
+            has_stood = gap_m <= 2 * (way_m / (len(row) - 1) + _ERROR_M)
+            if is_leap or (is_hurried and has_stood) or step_s < _QUICKEST_S:
+                slowest_s = max(slowest_s, step_s)
+    return {first for first, step_s in steps_s.items() if step_s <= 2 * slowest_s}
 
 
 def _even_tick_s(stamps: list[Stamp]) -> float:

@@ -1,7 +1,7 @@
 """Stops of under 5 minutes that no traffic explains: on a service road, or at the kerb.
 
 Service roads carry no through traffic that could hold a rider up. A map of 0.8.0 does not name
-them, but gives most of them 20 km/h. So any street that is as slow is treated alike.
+them, but gives most of them 20 km/h. So a true standstill on any street that is as slow is doubted.
 journal/bugs/1766-short-stop-on-the-line.md has the measurements.
 """
 
@@ -20,6 +20,8 @@ _SERVICE_M_S: Final = 20.5 / 3.6  # a map's lengths and times are rounded
 _CRAWL: Final = 0.5
 """Time that this share of the usual pace does not explain was spent standing."""
 _SLOWEST_M_S: Final = 0.25
+_STREET_CRAWL_M_S: Final = 1.0
+"""On a road that may be a slow street, any greater pace is traffic."""
 _STOOD_S: Final = 10.0
 _GIVING_WAY_S: Final = 30.0
 """A rider may stand so much longer at a road's end, to join the next."""
@@ -73,6 +75,8 @@ def stopped_on(run: Run, times: list[float], passed_s: list[float], mode: Mode) 
     for place in places:
         one, (from_s, to_s) = run.passes[place], passed_s[place : place + 2]
         crawl_m_s = max(_CRAWL * min(pace_m_s, one.road.free_m_s), _SLOWEST_M_S)
+        if not one.road.line.service:
+            crawl_m_s = min(crawl_m_s, _STREET_CRAWL_M_S)
         within = seen[bisect_right(seen_s, from_s) : bisect_left(seen_s, to_s)]
         way = [(from_s, ends_m[place] - (one.end - one.start)), *within, (to_s, ends_m[place])]
         stood_s = at_end_s = 0.0

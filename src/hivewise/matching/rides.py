@@ -6,15 +6,18 @@ from itertools import pairwise
 from math import dist, remainder
 from operator import itemgetter
 from statistics import median
-from typing import Final, NamedTuple, TypeAlias
+from typing import Final, NamedTuple
 
 from hivewise.matching.aside import Route
 from hivewise.matching.bursts import without_bursts
 from hivewise.matching.course import Point, Run, Steps, follow, spaced
 from hivewise.matching.lateness import Span
+from hivewise.matching.overrun import without_overruns
 from hivewise.matching.parking import parked_on, stopped_on
 from hivewise.matching.paths import FASTEST_M_S, REACH_M, SPACING_M
 from hivewise.matching.roads import Road, Roads
+from hivewise.matching.rounded import Timed as Timed
+from hivewise.matching.rounded import check_places, with_seconds
 from hivewise.matching.stops import find_stops, middle_of, pace_around, without_frozen
 from hivewise.matching.waits import Stay, has_lights, queues, waited_before
 from hivewise.model.citymap import Segment
@@ -36,9 +39,6 @@ _SHARPEST: Final = 0.5  # one plus the cosine of a turn. At sharper ones errors 
 _SHORTEST_S: Final = 0.01
 _AT_ONCE: Final = 1024
 
-Timed: TypeAlias = tuple[float, float, float]
-"""A fix: Unix seconds, latitude and longitude."""
-
 
 class Driven(NamedTuple):
     road: Segment
@@ -47,6 +47,11 @@ class Driven(NamedTuple):
     seconds: float | None
     stops: int
     """How many long stops the ride has made before it. A queue is none."""
+    doubted_s: float | None = None
+    """Its time, if it has no `seconds` only since the rider lost time that may be no traffic."""
+
+    def doubted(self) -> "Driven":
+        return self._replace(seconds=None, doubted_s=self.seconds or self.doubted_s)
 
 
 def in_order(fixes: Sequence[Timed]) -> list[Timed]:
@@ -55,11 +60,12 @@ def in_order(fixes: Sequence[Timed]) -> list[Timed]:
 
 
 def match_ride(roads: Roads, fixes: Sequence[Timed], mode: Mode) -> Steps[list[Driven]]:
-    """There must be fixes at two times or more, in any order."""
-    # Times that are all whole minutes were cut short. Others that are alike came in one burst.
-    fixes = (
-        sorted(fixes, key=itemgetter(0)) if any(fix[0] % 60 for fix in fixes) else in_order(fixes)
-    )
+    """There must be fixes at two times or more, in any order.
+
+    Raises ValueError, naming the cause, if they have too few digits.
+    """
+    check_places(fixes)
+    fixes = with_seconds(fixes)
     points: list[Point] = []
     times: list[float] = []
     for first in range(0, len(fixes), _AT_ONCE):
@@ -71,6 +77,8 @@ def match_ride(roads: Roads, fixes: Sequence[Timed], mode: Mode) -> Steps[list[D
     is_batched = 2 * len(times) <= len(set(fixes))
     if len(true := (yield from without_frozen(points, times))) < len(points):
         points, times = [points[n] for n in true], [times[n] for n in true]
+    true, held_up = yield from without_overruns(points, times)
+    points, times = [points[n] for n in true], [times[n] for n in true]
     kept = yield from spaced(points)
     stops = yield from find_stops(points, times, kept, mode)
     for came, left in stops:  # the fixes between wander, and would make up laps
@@ -89,12 +97,18 @@ def match_ride(roads: Roads, fixes: Sequence[Timed], mode: Mode) -> Steps[list[D
         more = yield from _legs(trace, run, route, unsure, mode, arriving_s)
         comes_back = bool(legs and more) and legs[-1].road == more[0].road
         legs += more[comes_back:]
-    return [_unless_within(doubts, leg) for leg in legs] if doubts else legs
+    for number, leg in enumerate(legs if doubts or held_up else ()):
+        if _meets(doubts, leg):
+            legs[number] = leg._replace(seconds=None, doubted_s=None)
+        elif _meets(held_up, leg):
+            legs[number] = leg.doubted()
+    return legs
 
 
-def _unless_within(doubts: list[Span], leg: Driven) -> Driven:
-    last = bisect_left(doubts, leg.enters_s + (leg.seconds or 0.0), key=itemgetter(0)) - 1
-    return leg._replace(seconds=None) if last >= 0 and doubts[last][1] > leg.enters_s else leg
+def _meets(spans: list[Span], leg: Driven) -> bool:
+    ends_s = leg.enters_s + (leg.seconds or leg.doubted_s or 0.0)
+    last = bisect_left(spans, ends_s, key=itemgetter(0)) - 1
+    return last >= 0 and spans[last][1] > leg.enters_s
 
 
 def off_the_map(roads: Roads, fixes: Sequence[Timed], mode: Mode) -> str:
@@ -228,11 +242,12 @@ def _legs(
         seconds = round(to_s - waited_s[place + 1] - enters_s, 2)
         is_whole = one.start == 0 and one.end == one.road.length
         is_timed = (
-            is_whole and saw_entry and saw_exit and place not in in_doubt and one.road not in unsure
+            is_whole and saw_entry and saw_exit and one.road not in unsure
             and _SHORTEST_S <= seconds <= MAX_SECONDS and is_possible(road, seconds, mode)
             and not trace.stops_in(from_s, to_s)
         )  # fmt: skip
         stops = trace.stops_before(from_s)
-        legs.append(Driven(road, round(enters_s, 2), seconds if is_timed else None, stops))
+        leg = Driven(road, round(enters_s, 2), seconds if is_timed else None, stops)
+        legs.append(leg.doubted() if place in in_doubt else leg)
         yield
     return legs

@@ -10,8 +10,9 @@ import msgspec
 import polyline
 
 from hivewise.matching.course import Point, Steps, follow, spaced
-from hivewise.matching.paths import REACH_M
+from hivewise.matching.paths import REACH_M, SPACING_M
 from hivewise.matching.roads import Roads
+from hivewise.model.lines import between_m
 
 _Parts = list[list[list[float]]]
 _SAMPLES: Final = 5
@@ -107,9 +108,16 @@ def _positions(shape: Any) -> list[Point]:
         case _:
             raise ValueError(f"line must be {_FORMS}, such as the `geometry` of an engine's route")
     try:
-        return [(p[0], p[1]) for part in msgspec.convert(parts, _Parts) for p in part]
+        lines = [[(p[0], p[1]) for p in part] for part in msgspec.convert(parts, _Parts) if part]
     except (msgspec.ValidationError, IndexError):
         raise ValueError("each of the line's points must be [longitude, latitude]") from None
+    for number, (one, later) in enumerate(pairwise(lines), 2):
+        if between_m(one[-1], later[0]) > SPACING_M:
+            raise ValueError(
+                f"part {number} of the MultiLineString does not begin where the one before it ends;"
+                " give the parts in the order and the direction of travel, or one LineString"
+            )
+    return [point for line in lines for point in line]
 
 
 def _is_line(feature: object) -> bool:

@@ -7,6 +7,7 @@ from typing import Final, TypeAlias
 import msgspec
 
 from hivewise.model.citymap import Segment
+from hivewise.model.doubts import Doubts, are_many
 from hivewise.model.estimate import EVERY_DAY, Lull
 from hivewise.model.history import (
     CARRIED,
@@ -76,6 +77,7 @@ class Cell(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The one of its waiting trips that counts for its road at any hour. See `threes.py`."""
     earlier: tuple[bytes, ...] = ()
     """If it has had turns or days apart: the trips behind some of its earlier figures."""
+    doubts: Doubts | None = None
 
 
 EMPTY: Final = Cell()
@@ -122,6 +124,7 @@ def with_none_waiting(cell: Cell, road: Segment | None = None) -> Cell:
     if not (cell.waiting or cell.weekdays):
         return cell
     afresh = Cell(cell.evidence, b"", 0, cell.history + cell.waiting_history, jam=cell.jam)
+    afresh = msgspec.structs.replace(afresh, doubts=cell.doubts)
     return _learned(afresh, [], cell.exits, road)[0]
 
 
@@ -164,7 +167,10 @@ def drives(road: Segment | None, cell: Cell, trips: list[Trip]) -> list[Trip]:
 
 
 def is_guessed(cell: Cell, road: Segment | None) -> bool:
-    """Whether its figures would be quite different if its untold trips were of the other mode."""
+    """Whether its figures would be quite different if its untold trips were of the other mode,
+    or if its doubted passes were traffic."""
+    if are_many(cell.doubts, cell.history):
+        return True
     if road is None or not may_hold_walks(road, cell.evidence):
         return False
     trips = counted_in(cell)
@@ -247,7 +253,7 @@ def _learned(
     unsettled = unsettled_days(ways) | _of_another_exit(history, groups, turns)
     # Days that are known to differ may have too few trips for figures, as after a change.
     unsettled |= sum(masks[1:]) & ~sum([mask for mask, _ in groups[1:]])
-    new = Cell(evidence, history, 0, b"", exits, carried, unsettled=unsettled)
+    new = Cell(evidence, history, 0, b"", exits, carried, unsettled=unsettled, doubts=cell.doubts)
     return msgspec.structs.replace(
         new,
         jam=cell.jam and (evidence.waits is None) == (cell.evidence.waits is None),

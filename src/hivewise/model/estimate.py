@@ -73,7 +73,8 @@ class Estimate(Figures, frozen=True, array_like=True, gc=False):
     weekdays: tuple[Weekdays, ...] = ()
     lull: Lull | None = None
     guessed: bool = False
-    """Whether many of its trips have no mode, and may be either walks or queues."""
+    """Whether many of its trips have no mode, and may be either walks or queues.
+    Or many were doubted, as `doubts.py` says."""
     hours: bytes | None = None
     """Only in a fog box's answer for a class of road: its pace by the hour, as `coarse.py` says."""
     unsettled: int = 0

@@ -102,7 +102,8 @@ def _is_across_a_stop(one: Piece, other: Piece) -> bool:
 def _between_pauses(journey: Piece, city: Streets) -> Iterator[Piece]:
     """The stop may be anywhere on its road, so the journey ends at both of its junctions."""
     legs = journey.legs
-    stops = [n for n, leg in enumerate(legs) if leg[5] and leg[2] >= STOP_S]
+    # A ride's paused leg is only a doubted one. Its stops show as changes of its source.
+    stops = [n for n, leg in enumerate(legs) if leg[5] and leg[2] >= STOP_S and leg[3] >= UNNAMED]
     if not stops or len(legs) < FEWEST_LEGS:
         yield journey
         return

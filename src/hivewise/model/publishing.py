@@ -15,7 +15,7 @@ from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from datetime import date, timedelta
 from hashlib import blake2b
-from itertools import pairwise
+from itertools import filterfalse, pairwise
 from math import log
 from typing import Any, Final, Self, TypeAlias, TypeVar
 
@@ -38,8 +38,9 @@ from hivewise.model.citymap import Segment
 from hivewise.model.confidence import NO_PRIOR, Prior, estimate, mode_number, prior_of
 from hivewise.model.context import SLOT_BITS, Context, is_coarse, split
 from hivewise.model.dates import in_lull
+from hivewise.model.doubts import with_more
 from hivewise.model.estimate import EVERY_DAY, MOST_ODD_DAYS, Estimate, Figures, Turn, Weekdays
-from hivewise.model.history import CARRIED, TOLD, last_day, trips_of
+from hivewise.model.history import CARRIED, TOLD, Arrival, last_day, trips_of
 from hivewise.model.jams import Days, group_of, is_judged, jammed
 from hivewise.model.moments import evidence_of
 from hivewise.model.observation import Observation
@@ -58,12 +59,21 @@ observations for seconds at each midnight."""
 _T = TypeVar("_T")
 
 Timed: TypeAlias = tuple[Any, ...]
-"""A context, a day with the time as its fraction, and seconds. The longer form is `sample_of`'s."""
+"""A context, a day with the time as its fraction, and seconds. The functions below add more."""
 
 
 def sample_of(o: Observation, context: Context, day: float, carried: bool = False) -> Timed:
     """It is `carried` if its road has since been split or joined, and its time scaled to suit."""
     return context, day, o.seconds, o.mode is not None, carried, o.next_segment
+
+
+def as_doubted(sample: Timed) -> Timed:
+    return *sample[:3], None
+
+
+def is_doubted(sample: Timed) -> bool:
+    """Such a pass never counts, and is not among those that wait for a step."""
+    return len(sample) == 4
 
 
 class Publication(msgspec.Struct, frozen=True):
@@ -164,7 +174,8 @@ class Model(Snapshot):
     ) -> Self:
         """As if it had held these trips when the day began."""
         model = cls(today, private=private, secret=secret, roads=roads)
-        model.cells = model._with(samples)
+        model.cells = model._with(samples := list(samples))
+        model.cells |= model._with_doubts(samples, {})
         model.apply(model.review(today, version, renew_prior=True))
         return model
 
@@ -192,6 +203,12 @@ class Model(Snapshot):
             again, _ = self.with_jams(every)
             cells |= (late := {c: x for c, x in again.items() if x.jam > every[c].jam})
             estimates |= {c: self._estimate(c, cell, self.private) for c, cell in late.items()}
+        cells |= (doubting := self._with_doubts(samples, cells))
+        for context, cell in doubting.items():
+            if not self.private(split(context)[0]):
+                new = self._estimate(context, cell, self.private)
+                if new != estimates.get(context, self.estimates.get(context)):
+                    estimates[context] = new
         version = version if estimates else self.version
         return Publication(
             version, estimates, {**cells}, self.today, self.prior, self.private, slots
@@ -328,7 +345,7 @@ class Model(Snapshot):
         """The cells of these trips' contexts, once the trips are in them."""
         today = self.today.toordinal()
         arrived: defaultdict[Context, list[Newcomer]] = defaultdict(list)
-        for sample in samples:
+        for sample in filterfalse(is_doubted, samples):
             day, marks, exit = sample[1], 0, None
             if len(sample) == 6:
                 marks, exit = TOLD * sample[3] | CARRIED * sample[4], sample[5]
@@ -337,6 +354,19 @@ class Model(Snapshot):
             arrived[sample[0]].append((day, log(sample[2]), marks, exit))
         cells = {context: self._cell_with(context, trips) for context, trips in arrived.items()}
         return cells | with_threes(cells, self.cells, self.roads)
+
+    def _with_doubts(
+        self, samples: Iterable[Timed], changed: Mapping[Context, Cell]
+    ) -> dict[Context, Cell]:
+        """The cells of the doubted passes among them, once the others have `changed` some."""
+        arrived: defaultdict[Context, list[Arrival]] = defaultdict(list)
+        for context, day, seconds, _ in filter(is_doubted, samples):
+            arrived[context].append((min(day, self.today.toordinal() + day % 1), log(seconds), 0))
+        return {
+            context: msgspec.structs.replace(cell, doubts=with_more(cell.doubts, passes))
+            for context, passes in arrived.items()
+            for cell in [changed.get(context) or self.cells.get(context, EMPTY)]
+        }
 
     def _days_of(self, slots: set[int]) -> dict[int, Days]:
         """Copies. Each group's are worked out when first needed, and then follow its steps."""

@@ -1,7 +1,8 @@
 """Matches a ride on this device and stores its legs. The fixes last only as long as the call.
 
 Each moment of a ride is stored once. If it comes again under another map, its stored legs stand,
-and only legs from the times that they leave open are added.
+and only legs from the times that they leave open are added. A leg that the matcher doubts is
+stored as paused, so that it can label its road. The reply gives it as not timed.
 """
 
 import datetime as dt
@@ -108,7 +109,10 @@ async def store_ride(device: Device, ride: Recording) -> Ride:
         if sent := sorted(new + again, key=known.entered_s):
             if (receipt := await device.add(sent, ids)).conflict:
                 raise _names_another(journey)
-            added, erased = receipt.stored, {sent[place].time for place in receipt.erased}
+            left_out = set(receipt.known) if receipt.stored else range(len(sent))
+            added = sum(not leg.paused for place, leg in enumerate(sent) if place not in left_out)
+            erased = {sent[place].time for place in receipt.erased}
+    erased -= {leg.time for leg in timed if leg.paused}
     legs = [replace(leg, seconds=None) if leg.time in erased else leg for leg in legs]
     listed = await in_thread(_as_stored, legs, known) if stored else legs
     done = added, sum(leg.seconds is not None for leg in listed) - added, journey, listed
@@ -178,8 +182,9 @@ def _named(
 def _as_stored(legs: list[RideLeg], known: _Timeline) -> list[RideLeg]:
     """The stored legs take the places of those that were matched to their times."""
     kept = [
-        RideLeg(leg.segment, leg.observation.time, leg.observation.seconds)
+        RideLeg(leg.segment, o.time, None if o.paused else o.seconds)
         for leg in known.legs
+        for o in [leg.observation]
         if leg.segment is not None
     ]
     for leg in legs:
@@ -207,15 +212,15 @@ def _matched(
     zone: dt.tzinfo,
     is_guess: bool = False,
 ) -> Steps[tuple[list[RideLeg], list[Observation]]]:
-    """Its legs, and the timed ones.
+    """Its legs, and those to store.
 
     The roads are read afresh, so that a retry breaks ties as the first try did.
     """
     try:
         roads = Roads(city, mode := ride.mode or usual)
+        found = yield from match_ride(roads, ride.fixes, mode)
     except ValueError as error:
         raise BadRequest(str(error)) from None
-    found = yield from match_ride(roads, ride.fixes, mode)
     if not found:
         raise BadRequest(f"{off_the_map(roads, ride.fixes, mode)}; nothing was stored")
     if is_guess and may_be_unpowered(found):
@@ -224,17 +229,17 @@ def _matched(
             " stored. Send it with its mode (--mode), or set the device's"
         )
     legs, timed, ends_s = list[RideLeg](), list[Observation](), max(ride.fixes)[0]
-    for number, (road, enters_s, seconds, stops) in enumerate(found):
+    for number, (road, enters_s, seconds, stops, doubted_s) in enumerate(found):
         time = dt.datetime.fromtimestamp(enters_s, zone)
         # Only an offset tells the hour that autumn repeats from the first.
         has_offset = ride.has_zone or time.fold
         offset = dt.timezone(time.utcoffset() or dt.timedelta()) if has_offset else None
         legs.append(RideLeg(road.segment, time := time.replace(tzinfo=offset), seconds))
-        if seconds is not None:  # so it was left by a junction, and another leg follows
+        if took_s := seconds or doubted_s:  # so it was left by a junction, and another leg follows
             timed.append(Ridden(
-                road.segment, time, ride.weather, seconds, mode=ride.mode, source=_source(stops),
+                road.segment, time, ride.weather, took_s, mode=ride.mode, source=_source(stops),
                 journey=journey, next_segment=found[number + 1].road.segment,
-                to_last_fix_s=ends_s - enters_s,
+                to_last_fix_s=ends_s - enters_s, paused=seconds is None,
             ))  # fmt: skip
         yield
     return legs, timed

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from hivewise.model.calendar import Calendar
 from hivewise.model.context import SLOT_BITS, Context, context_of, split
-from hivewise.model.publishing import Cell, Model, Publication, too_like
+from hivewise.model.publishing import Cell, Model, Publication, is_doubted, too_like
 from hivewise.model.threes import is_few
 from hivewise.node.store.learn.cell_log import Changes, Debt, Entry, LogEnd, append_log
 from hivewise.node.store.learn.relearning import Samples, ahead_of, refiled, relearn
@@ -129,7 +129,8 @@ class Cache:
     def _waiting_longer(self, lesson: Lesson) -> dict[int, dict[int, Kept]]:
         """On a withdrawn road, new observations only join those that wait."""
         roads: dict[int, dict[int, Kept]] = {}
-        counts = Counter(s[0] for _, s in lesson.samples) if self._withdrawn else {}
+        samples = lesson.samples if self._withdrawn else ()
+        counts = Counter(sample[0] for _, sample in samples if not is_doubted(sample))
         for context, count in counts.items():
             segment, slot = split(context)
             if self._is_withdrawn(segment, slot):

@@ -6,7 +6,7 @@ from typing import TypeAlias
 
 from hivewise.model.citymap import Segment
 from hivewise.model.context import Context
-from hivewise.model.publishing import Model, Timed
+from hivewise.model.publishing import Model, Timed, is_doubted
 from hivewise.node.store.rows.false_dates import SetBacks, true_day
 from hivewise.node.store.rows.new_map import SET_ASIDE
 
@@ -28,6 +28,7 @@ def relearn(
     """
     ahead: dict[Context, int] = {}
     latest: defaultdict[Context, Samples] = defaultdict(list)
+    doubted: list[Timed] = []
 
     def teach(step: list[Timed]) -> None:
         if step:
@@ -44,7 +45,10 @@ def relearn(
         for number, sample in part:
             if set_backs:
                 sample = (sample[0], true_day(set_backs, number, sample[1]), *sample[2:])
-            latest[sample[0]].append((number, sample))
+            if is_doubted(sample):
+                doubted.append(sample)
+            else:
+                latest[sample[0]].append((number, sample))
         yield len(part)
     step, unpublished = [], []
     for context, kept in latest.items():
@@ -55,6 +59,7 @@ def relearn(
         unpublished += [sample for number, sample in kept if number in last]
     teach(step)
     teach(unpublished)
+    teach(doubted)
     for one in set_backs:  # those that were pushed back return if the clock is put right
         if one.pushed_days and (was := one.to_day + one.by_days) > model.today.toordinal():
             ahead = dict.fromkeys(model.cells, was) | ahead
@@ -76,7 +81,7 @@ def refiled(
     latest = {context: deque[int](maxlen=count) for context, count in waiting.items()}
     for part in before:
         for number, sample in part:
-            if sample[0] in latest:
+            if sample[0] in latest and not is_doubted(sample):
                 latest[sample[0]].append(number)
         yield len(part)
     numbers, found = set[int]().union(*latest.values()), Counter[Context]()

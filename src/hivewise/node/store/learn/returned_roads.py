@@ -10,6 +10,7 @@ from typing import Final
 
 from hivewise.model.context import Context
 from hivewise.model.posterior import STEP
+from hivewise.model.publishing import is_doubted
 from hivewise.node.store.learn.relearning import Samples
 from hivewise.node.store.rows.roads import RoadKey, Roads
 
@@ -30,6 +31,6 @@ def to_leave_out(samples: Samples) -> list[int]:
     """The numbers of rows. A context with no more than one step had none waiting behind it."""
     numbers: defaultdict[Context, list[int]] = defaultdict(list)
     for number, sample in samples:
-        numbers[sample[0]].append(number)
+        numbers[sample[0]] += [] if is_doubted(sample) else [number]
     doubted = (some for some in numbers.values() if len(some) > STEP)
     return [number for some in doubted for number in some[-(2 * STEP - 1) :][:STEP]]

@@ -14,12 +14,13 @@ from hivewise.model.context import Mode, context_of, split
 from hivewise.model.history import day_of
 from hivewise.model.observation import MAX_SECONDS, MIN_SECONDS, Observation
 from hivewise.model.plausibility import is_possible
-from hivewise.model.publishing import sample_of
+from hivewise.model.publishing import as_doubted, sample_of
 from hivewise.node.store.learn.joined_roads import Part, passages
 from hivewise.node.store.learn.relearning import Samples
 from hivewise.node.store.learn.trip_ends import TripEnds
 from hivewise.node.store.rows.new_map import is_part
 from hivewise.node.store.rows.observation import RoadKey, Trip
+from hivewise.node.store.rows.ride_legs import is_of_ride
 from hivewise.node.store.rows.roads import Roads
 
 _log = logging.getLogger(__name__)
@@ -35,11 +36,12 @@ def samples_of(
     only: int | None = None,
     as_sent: Mapping[int, Observation] = {},
 ) -> Samples:
-    """One for each segment that an observation's road counts for. A paused leg gives none.
+    """One for each segment that an observation's road counts for. A ride's paused leg is doubted.
 
-    Nor does one that `ends` leaves out, or a time that is impossible for the road, which a store
-    may hold from before a map had it. A relearning wants `only` one segment's. `as_sent` spares an
-    import the work of reading its own rows back. `mode` is for those that have none.
+    An app's gives none. Nor does one that `ends` leaves out, or a time that is impossible for the
+    road, which a store may hold from before a map had it. A relearning wants `only` one segment's.
+    `as_sent` spares an import the work of reading its own rows back. `mode` is for those that have
+    none.
     """
     found: Samples = []
     shifted = ends.found.shifted
@@ -71,13 +73,13 @@ def samples_of(
             if is_carried:
                 context = context_of(segment, split(context)[1])
             sample = sample_of(o, context, day_of(o.time, trip.copy), is_carried)
-            found.append((trip.number, sample))
+            found.append((trip.number, as_doubted(sample) if trip.paused else sample))
 
     for trip in trips:
         if not (trip.number in as_sent or trip.content()) or (row := roads.row(trip.road)) is None:
             _log.warning("stored trip %d is damaged, and does not count", trip.number)
             continue
-        if trip.paused or ends.leaves_out(trip):
+        if (trip.paused and not is_of_ride(trip)) or ends.leaves_out(trip):
             continue
         if not row.heirs and only in (None, row.aside):
             take(trip, row.aside, None, trip.observation())
@@ -87,7 +89,7 @@ def samples_of(
                 exit = exit_of(trip.road, trip.exit, segment, segment != row.segment)
             if segment == row.segment:
                 take(trip, segment, exit)
-            elif is_part(heir):
+            elif is_part(heir) and not trip.paused:
                 parts.append(Part(trip.observation(), trip, heir))
             else:
                 seconds = trip.seconds * heir.share / heir.covers

@@ -30,7 +30,7 @@ from hivewise.model.exits import with_exits
 from hivewise.model.history import day_of
 from hivewise.model.holdback import HoldBack
 from hivewise.model.observation import Observation
-from hivewise.model.publishing import Cell, Model, Publication, nowhere
+from hivewise.model.publishing import Cell, Model, Publication, is_doubted, nowhere
 from hivewise.model.rounding import REVISION
 from hivewise.node.store.learn.cache import Cache, Lesson
 from hivewise.node.store.learn.cell_log import Changes, LogEnd, read_log, without_cells
@@ -500,7 +500,7 @@ class StoredModel:
                     held.forget({trip.number for trip in trips})
                     learned = () if whole_roads else (t for t in trips if t.number not in unlearned)
                     for n, sample in self._samples(learned):
-                        numbers[sample[0]].append(n)
+                        numbers[sample[0]] += [] if is_doubted(sample) else [n]
                 # An upload that was undone leaves rows too, so even an empty erase is scrubbed.
                 state = replace(self.state, erased=record([]), held=held.trips, scrub_due=True)
                 put_trips(self._database, [replace(trip, exit=None) for trip in turning])
