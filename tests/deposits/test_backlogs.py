@@ -116,3 +116,21 @@ def test_a_backlog_of_many_zones_that_never_comes_labels_no_others(seed):
     story.run(20)
     assert "missed" in story.devices["f0"].router.role.tables.doubts()
     assert len(others) == 100 and all(story.ask("f0", one).vouched for one in others)
+
+
+def test_an_entry_that_a_backlog_has_left_does_not_go_on_awaiting_it(seed):
+    story = Story(Peer, seed=seed, city=grid_city(40))
+    story.boxes(["f0", "f1", "f2"])
+    story.phone("van", {ROAD: 0.5}, live=True, dialable=False)
+    story.settle()
+    story.run(GRACE_S)
+    roads = {zone: road for road, zone in story.network.city.zone_of.items()}.values()
+    said = listen(story)
+    story.publish("van", {Story.context(road): 0.8 for road in roads})
+    story.run_until(lambda: any(isinstance(one, Deposit) for *_, one in said), 1, 0.001)
+    [(first, batch)] = [(to, one) for _, to, one in said if isinstance(one, Deposit)]
+    assert batch.backlog
+    story.network.call(story.devices["van"], lambda own: own.parts.links.all[first].doubt())
+    story.run(2 * GRACE_S)
+    assert {to for _, to, one in said if isinstance(one, Deposit)} > {first}
+    assert not any(story.devices[f"f{n}"].router.role.tables.doubts() for n in range(3))

@@ -80,6 +80,8 @@ class Carrying:
         """Keepers that a receipt has left out, each with what it is yet to be given."""
         self._backlog: set[int] = set()
         """The zones that are still to come."""
+        self._awaiting: dict[Neighbour, float] = {}
+        """The hubs that have been told of those, each with when."""
         self._backlog_since = self._batch_at = -inf
         self._pinged_at: dict[Address, float] = {}
         self._noted_at = self._dialled_at = self._called_since = -inf
@@ -109,8 +111,24 @@ class Carrying:
         )
         for link in new.to:
             new.give(link, replace(batch, waited_ms=self._waited_ms()))
+            self._note_told(link, bool(self._backlog))
         self._deposited = [*kept[-_KEPT_BATCHES:], new]
         self._join(entries)
+
+    def _note_told(self, link: Neighbour, has_backlog: bool) -> None:
+        if has_backlog:
+            self._awaiting[link] = self._agenda.now
+        else:
+            self._awaiting.pop(link, None)
+
+    def _release(self, taken: Deposited) -> None:
+        """A later entry has that batch, and so answers for the backlog. An earlier one would
+        otherwise wait for it, and then have its zones labelled as lost.
+        """
+        for link, told_at in list(self._awaiting.items()):
+            if link not in taken.to and told_at <= taken.sent_at:
+                del self._awaiting[link]
+                link.send(Deposit(LEVEL, []))
 
     def _waited_ms(self) -> int | None:
         return in_ms(self._agenda.now - self._backlog_since) if self._backlog else None
@@ -142,8 +160,9 @@ class Carrying:
         safe = {receipt.zone: receipt.number for receipt in receipts if receipt.safe}
         named = {receipt.zone for receipt in receipts}
         for one in self._deposited:
-            if one.unspread:
+            if not one.unspread.isdisjoint(named):
                 one.unspread -= named
+                self._release(one)
             for zone in one.records.keys() & safe.keys():
                 if one.records[zone][0].number == safe[zone]:
                     del one.records[zone]
@@ -251,3 +270,4 @@ class Carrying:
                 left = [(record, max(ms - age_ms, 0)) for record, ms in one.records.values()]
                 waited_ms = self._waited_ms() if backlog else None
                 one.give(link, Deposit(LEVEL, left, list(backlog), one.news, False, waited_ms))
+                self._note_told(link, bool(backlog))
