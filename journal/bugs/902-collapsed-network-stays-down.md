@@ -34,3 +34,24 @@ On 32 cores the same 2,000 keep every promise.
 
 **Test.** `tests/scale/test_bounded_pings.py` covers the pings, and `tests/scale/test_stays.py` the comings and goings. No test plays a size that shows the collapse.
 `tests/routing/test_spreading.py::test_half_busy_boxes_recover_under_load_from_having_lost_each_other` guards the recovery of 40.
+
+## Traced, and partly mended
+
+An independent tester showed it on 12 cores, with `collapse/collapse`: 420 packed boxes, spread over 10,000 seats, of which two fifths are stopped for 4 s while phones join.
+A deposit that waits is polled, sent again, rescanned and marked in every heartbeat, which leaves no time to serve it. With all of that made cheap, that network was back in 17 s.
+
+[The marks and the scans are mended](../bounded-marks.md). The polls, the detours round busy boxes and the refused handshakes between boxes are not.
+The history has a trial of those three, "Try making waiting cheap". In it answers pay for repeats while a hub is behind, a letter that is no news takes no detour round a hub that has just answered, and a box's handshake is turned away six times later than a phone's.
+
+It was run three times beside its parent, alternately, on an idle machine of 32 cores, with two copies of the script at once. That machine was slower than the tester's: the boxes were 28 to 32% busy when idle.
+Both builds were 97 to 99% busy from the joins alone, so the script stopped before its disturbance, and gave no verdict. In the last 15 s of the six runs each:
+
+| | Joins a second in the last 5 s, of 42 | Questions answered, of about 355 |
+| --- | --- | --- |
+| Without the trial | 1 to 2 | 148 to 225 |
+| With it | 1 to 10 | 159 to 251 |
+
+So neither keeps its rate of service when it is offered more than it can do. The trial has not been run with the checker or the schedules, and is not shipped. On such a machine, try `--boxes 300`.
+An earlier pair of runs showed nothing, since its build had a link that crashed when compiled.
+
+`tests/known/test_upkeep_limits.py` counts the polls, and is expected to fail.

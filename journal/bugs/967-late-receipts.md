@@ -160,3 +160,8 @@ Now one plea in the grace of a change has its zones labelled for some seconds. S
 **No design brings that to none.** Take a run in which the phone is idle, and one in which it learns a better answer and each packet that it sends in the next 10 s is lost. With 60% of loss and n packets, the second has a chance of 0.6 to the power n.
 Every box has the same inputs in both, and so gives the same reply, which is vouched for in the first. A second reader found that this holds, and claims no more than limit 85.
 The same goes for one keeper, if every packet that carries word to it is lost. How many packets are spent on either is a choice, so the rate is not proved to be the least.
+
+## Copies, beneath all messages
+
+A node that misses most packets now [sends each of its own six times](../copies-under-loss.md) while a change waits. In a sweep of heavy loss, 131 late receipts became 8.
+The mend of 21055, above, is shipped too. What is left is a phone that hears nothing for seconds, and the 7.75 s that it takes to pass a keeper over.
