@@ -883,9 +883,111 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [2860](2860-caught-up-before-the-disk-says-so.md) | A new box says that it has caught up before its disk does | fixed |
 | [2960](2960-seeds-too-busy-to-let-a-city-in.md) | The seeds are too busy with bridges to let a city in | fixed |
 | [2980](2980-a-large-withdrawal-has-late-receipts.md) | A withdrawal from very many zones has late receipts | open |
-| [3000](3000-a-restart-forgets-a-withdrawal.md) | A phone that restarts does not tell a keeper that missed its erase | open |
-| [3001](3001-a-waking-phone-drops-a-new-address.md) | A phone that wakes drops a new box's address, which waited in its socket | open |
+| [3000](3000-a-restart-forgets-a-withdrawal.md) | A phone that restarts does not tell a keeper that missed its erase | fixed |
+| [3001](3001-a-waking-phone-drops-a-new-address.md) | A phone that wakes drops a new box's address, which waited in its socket | fixed |
 | [3002](3002-keepers-restored-while-already-needy.md) | A phone does not notice that its keepers were restored a second time | open |
-| [3003](3003-a-box-ignores-a-seeds-roster.md) | A box ignores another box's address when a seed phone gives it | open |
+| [3003](3003-a-box-ignores-a-seeds-roster.md) | A box ignores another box's address when a seed phone gives it | fixed |
 | [3020](3020-a-box-that-met-only-phones-restarts.md) | A box that has met only phones is not ready after a restart | open |
 | [3021](3021-late-receipts-after-a-retiring-in-a-block.md) | Receipts wait for a box that has left, after another is retired behind a block | open |
+| [3101](3101-closed-road-is-vouched-open-after-a-lease.md) | A closed road is vouched for as open once its keepers have been down for a lease | fixed |
+| [3102](3102-new-register-deletes-notices.md) | A new register deletes every notice | fixed |
+| [3103](3103-old-disk-closes-a-road-after-a-loss.md) | After `ca lost`, an old disk closes an open road again | fixed |
+| [3104](3104-abandoned-command-undoes-a-later-notice.md) | An abandoned command undoes a later notice | fixed |
+| [3105](3105-suspended-box-deletes-notices.md) | A suspended box deletes its notices | fixed |
+| [3106](3106-full-disk-drops-a-closure.md) | Full disks and a power cut lose a closure | fixed |
+| [3107](3107-export-opens-a-closed-road.md) | The export opens a closed road whose keepers are down | fixed |
+| [3108](3108-clock-step-ends-a-notice-for-good.md) | Clocks that are put right end a notice for good | fixed |
+| [3109](3109-list-shows-a-cleared-notice.md) | `--list` shows a cleared notice just after a keeper returns | fixed |
+| [3110](3110-late-repeat-for-a-low-hop-limit.md) | With a hop limit of 1, a cleared notice is served after its receipt | fixed |
+| [3111](3111-own-answer-with-a-notice.md) | A rider's own answer on a road with a notice lacks `best_confidence` | fixed |
+| [3112](3112-a-list-before-its-boxes-strands-zones.md) | A list that comes before its boxes strands zones | fixed |
+| [3113](3113-a-loss-reaches-zones-that-only-wait.md) | `ca lost` reaches zones that are only waiting | fixed |
+| [3114](3114-full-disks-lose-a-receipted-deposit.md) | Full disks and a power cut lose a deposit that had its receipt | fixed |
+| [3119](3119-first-boxes-of-a-network-of-phones.md) | The given step does not end the labels of a phone network's first boxes | fixed |
+| [3120](3120-a-box-names-no-retired-box.md) | A box that waits for retired boxes names none | fixed |
+| [3121](3121-one-silence-chose-tcp-for-all.md) | With `tcp_port`, a short outage leaves a phone offline for good | fixed |
+| [3122](3122-tcp-never-links-on-a-long-path.md) | TCP never links at a round trip of over 1 s | fixed |
+| [3123](3123-nothing-arrives-over-slow-tcp.md) | Over TCP at 64 kbit/s nothing arrives, and an erase never gets out | fixed |
+| [3124](3124-short-syncs-never-finish.md) | A phone that is launched for each `sync` never finishes a wide change | fixed |
+| [3125](3125-hearsay-keeps-an-erased-time.md) | An erase that an acting hub passes on leaves the erased time in service | fixed |
+| [3126](3126-sync-is-done-between-maps.md) | `sync` is `done`, with nothing deposited, while the phone changes register | fixed |
+| [3127](3127-sync-is-done-after-keepers-are-wiped.md) | `sync` is `done` just after the keepers have lost everything | fixed |
+| [3128](3128-sync-is-done-without-its-certificate.md) | After one failed call, `sync` never waits for a certificate again | fixed |
+| [3129](3129-udp-drops-large-packets.md) | A phone stays on a UDP path that drops large packets | fixed |
+| [3130](3130-erase-waits-behind-a-deposit.md) | An erase waits up to 21 s behind a deposit on a slow link | fixed |
+| [3131](3131-tcp-port-stops-relays.md) | With `tcp_port`, no relay stands in while the boxes are down | fixed |
+| [3132](3132-forgotten-tcp-connections.md) | A phone that wakes to forgotten TCP connections refuses for 5 s | fixed |
+| [3133](3133-each-launch-waits-for-udp.md) | Where UDP is blocked, each launch's first route is refused | fixed |
+| [3134](3134-resting-phones-warn.md) | Resting phones warn that no hub answers, while two other boxes are dead | fixed |
+| [3135](3135-notify-fails-after-an-outage.md) | `notify` and `sync` fail with 500 after 8 to 10 s offline | fixed |
+| [3136](3136-disk-that-fills-keeps-erased-figures.md) | A busy keeper whose disk fills keeps erased figures | fixed |
+| [3137](3137-erase-by-ids-stops-early.md) | An erase by ids that waits behind another stops early | fixed |
+| [3138](3138-other-direction-left-out-as-erased.md) | Rows of another road are left out as erased | fixed |
+| [3139](3139-corrected-road-left-out-as-erased.md) | An observation whose road is corrected is left out as erased | fixed |
+| [3140](3140-store-anew-ignored-beside-a-null.md) | `if_erased` is ignored beside a null | fixed |
+| [3141](3141-another-export-of-an-erased-ride.md) | Another export of an erased ride is stored again | fixed |
+| [3142](3142-erase-fills-the-disk.md) | An erase fills the disk, and never ends | fixed |
+| [3144](3144-erased-places-stay-in-the-ledger.md) | After an erase of everything, a phone's disk still names where it was | fixed |
+| [3145](3145-kill-in-an-erase-of-everything.md) | A kill during an erase of everything leaves its hashes for good | fixed |
+| [3146](3146-clock-once-ahead-keeps-hashes.md) | One trip with a wrong clock keeps an erase's hashes for a year | fixed |
+| [3147](3147-row-during-an-erase-keeps-turns.md) | One new row during an erase keeps the turns into the erased road | fixed |
+| [3148](3148-malformed-request-is-logged.md) | A malformed request is logged with its content | fixed |
+| [3149](3149-large-deposit-freezes-keepers.md) | One phone with 23,000 answers in a zone freezes its keepers at each change | fixed |
+| [3150](3150-route-over-a-big-boxs-roads.md) | A route over roads that a box knows well takes 0.7 to 1 s | fixed |
+| [3151](3151-sick-boxs-outvoted-offer.md) | A sick box's better offer is missed with no label | fixed |
+| [3152](3152-given-answer-of-a-dead-entry.md) | An answer of an entry that then dies is followed by an unlabelled `unknown` | fixed |
+| [3153](3153-false-midnight.md) | A phone whose clock is put right leaves a false midnight with its keepers | fixed |
+| [3154](3154-a-wide-backlog-labels-other-zones.md) | A phone that is frozen in a wide deposit has the other zones labelled | fixed |
+| [3155](3155-trip-round-midnight.md) | A trip round midnight went by the wrong date | fixed |
+| [3156](3156-coarse-routes-too-short.md) | Routes on coarse answers were too short | fixed |
+| [3157](3157-newcomer-hides-market.md) | One newcomer hid a market day that a veteran knew | fixed |
+| [3158](3158-market-queue-slows-straight-on.md) | A market day's queue for one turn was given to those who go straight on | fixed |
+| [3159](3159-market-forgotten-after-change.md) | A known market day was forgotten whenever the road changed | fixed |
+| [3160](3160-market-time-on-other-days.md) | The market's time was given to days that have no market | fixed |
+| [3161](3161-route-with-a-hole.md) | A route with a hole was timed as whole | fixed |
+| [3162](3162-rush-jam-at-night.md) | One commuter's jam was exported for the night | fixed |
+| [3163](3163-route-leaves-out-lull.md) | A route with lights left out a lull's earlier time | fixed |
+| [3164](3164-lone-lull-cancels.md) | A lone expert's lull cancelled along a route | fixed |
+| [3165](3165-third-saturday.md) | A rider with three to five Saturdays lifted Sunday's label | fixed |
+| [3166](3166-day-one-trip-from-turn.md) | A day's answer was one trip from a turn's | fixed |
+| [3167](3167-fixed-today.md) | With `today` set, an answer had the real weekday's figures | fixed |
+| [3171](3171-rest-is-stored-as-travel-time.md) | `feed` stores a timetabled rest as travel time | fixed |
+| [3172](3172-arrivals-count-a-rest-that-is-over.md) | `arrivals` counts a rest that is over | fixed |
+| [3173](3173-spur-is-timed-far-too-fast.md) | A street that a line drives there and back is timed far too fast | fixed |
+| [3177](3177-changed-hops-are-never-timed.md) | After a new timetable or edition, changed hops are never timed | fixed |
+| [3178](3178-late-bus-on-a-spur-is-taken-to-have-passed.md) | `arrivals` takes a late bus on a spur to have passed | fixed |
+| [3179](3179-feed-stores-rows-twice.md) | `feed` stores rows twice, after a revised timetable or a killed box | fixed |
+| [3180](3180-detour-is-stored-as-the-roads-time.md) | A detour is stored as the time of the road that it avoids | fixed |
+| [3181](3181-frozen-feed-is-not-named.md) | A feed whose positions have frozen is not named, if its header is fresh | fixed |
+| [3182](3182-station-has-no-arrivals.md) | A station has no arrivals | fixed |
+| [3183](3183-gtfs-zip-gives-a-traceback.md) | The GTFS reference's own sample gives a traceback | fixed |
+| [3184](3184-second-feed-of-one-server-is-refused.md) | A second feed from one server is refused | fixed |
+| [3191](3191-outvoted-time-on-a-long-route.md) | With live experts too busy for opinions, an outvoted time is vouched for | fixed |
+| [3192](3192-lending-floods-the-links.md) | Lending a hot zone floods the links between boxes | fixed |
+| [3193](3193-route-over-popular-roads.md) | A route over roads with 1,500 depositors stalls its keeper | fixed |
+| [3194](3194-midnight-on-popular-roads.md) | At a fortnight's midnight, questions about popular roads stall every keeper | fixed |
+| [3195](3195-dead-experts-hide-a-running-one.md) | Stopped live experts hide a running one for minutes | fixed |
+| [3196](3196-kept-replies-swell-a-box.md) | Kept replies take a box to 916 MB, and stall it | fixed |
+| [3197](3197-a-revocation-waits-behind-the-others.md) | A revocation waits behind the others in its file | open |
+| [3201](3201-labels-spread-from-a-wiped-box.md) | Well boxes label because another box was wiped, or came and went | fixed |
+| [3202](3202-each-reinstall-stalls-every-box.md) | With a million retired keys, each reinstall stalls every box | fixed |
+| [3203](3203-each-revocation-goes-over-every-link.md) | Each revocation hashes every session's certificate, and greets every phone | partly fixed |
+| [3204](3204-questions-wait-for-full-handshakes.md) | Questions wait for full handshakes between boxes | open |
+| [3205](3205-every-box-works-at-every-coming-and-going.md) | Whenever any box comes or goes, every box places its zones again and scans its links | fixed |
+| [3206](3206-unsettled-before-init.md) | A box that has waited 130 s for `init` calls itself unsettled | fixed |
+| [3207](3207-boxes-that-share-a-core-serve-doomed-questions.md) | Boxes that share a core serve questions that cannot return in time | open |
+| [3208](3208-a-new-networks-first-seconds.md) | A new network misses many questions in its first 10 s | open |
+| [3300](3300-large-record-is-filed-in-one-turn.md) | A large record is filed in one turn | open |
+| [3320](3320-notice-does-not-follow-a-split.md) | A notice does not follow its road through a split or a join | fixed |
+| [3340](3340-an-erase-sends-the-whole-zone.md) | An erase of one road waits for its zone's whole record to cross the link | open |
+| [3380](3380-mixed-roads-still-wrong.md) | A few roads that mix a change with days or turns get a wrong time | open |
+| [3381](3381-turn-returns-near-old-figures.md) | A turn's trips can return to within a step of an older figure's | open |
+| [3382](3382-coarse-routes-too-wide.md) | A route on coarse answers is too wide where its roads' waits have nothing in common | open |
+| [3401](3401-erased-live-answer-is-pooled-after-its-receipt.md) | A live device's erased answer is served and pooled after the erase's receipt | fixed |
+| [3409](3409-feed-ends-at-a-full-disk.md) | `hivewise feed URL` dies when the box's disk is full for a moment | fixed |
+| [3411](3411-new-calendar-vouches-for-old-figures.md) | After a calendar edition, a phone's short run takes the label off its old figures | fixed |
+| [3412](3412-restored-store-loses-rows.md) | Putting back a copy of a large store deletes rows that nobody erased | fixed |
+| [3420](3420-another-export-after-an-erase-of-everything.md) | In the week after an erase of everything, another export of a ride is stored | open |
+| [3480](3480-undated-bus-that-stands-loses-its-pass.md) | With undated positions, a bus that stands for 400 s loses that pass | fixed |
+| [3500](3500-only-one-volunteer-retells-a-change.md) | A change made while the boxes are away is lost with the one volunteer that took it | fixed |
+| [3501](3501-an-entry-awaits-a-backlog-that-has-left-it.md) | An entry goes on awaiting a backlog that has moved to another | fixed |

@@ -36,7 +36,7 @@ if TYPE_CHECKING:
     from hivewise.model.areas import Area
     from hivewise.model.observation import Observation
 
-__version__ = "0.9.0"
+__version__ = "0.10.0"
 __all__ = [
     "Area",
     "BadRequest",
