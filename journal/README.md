@@ -73,7 +73,15 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [cells](cells.md) | A proposed rule for several cells, checked before it is built | |
 | [cells-built](cells-built.md) | Several cells, built and not shipped | |
 | [pacing](pacing.md) | Pacing a device's records | |
+| [notices-at-every-box](notices-at-every-box.md) | Every box keeps all notices, apart from the deposits | |
+| [growth-and-loss](growth-and-loss.md) | Growth must not look like loss, and a loss names its zones | |
+| [trimmed-deposits](trimmed-deposits.md) | What a keeper leaves of a deposit, on a full disk or after hearsay | |
+| [unheard-is-a-doubt](unheard-is-a-doubt.md) | Missing opinions, and the doubts of every try | |
+| [keepers-turns](keepers-turns.md) | A keeper's turn as records and riders grow | |
+| [bounded-marks](bounded-marks.md) | Marks that name their own zones, in a heartbeat of a bounded size | |
 | **Links and certificates** | | |
+| [copies-under-loss](copies-under-loss.md) | Getting a change through heavy loss | |
+| [slow-uplinks](slow-uplinks.md) | A link is given a second's worth, and resends only what was overtaken | |
 | [transport](transport.md) | UDP, a TLS handshake, then bare AES-GCM | In part, by resumption |
 | [packets](packets.md) | The cost of a packet, a handshake and an idle hub | |
 | [resumption](resumption.md) | Tickets, and the price of a full handshake | |
@@ -114,8 +122,10 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [news](news.md) | Three newer riders against a road's veterans | |
 | [now](now.md) | A road's present time, from fog boxes, buses and vehicles' units | |
 | [transit](transit.md) | Buses and trams | |
-| [notices](notices.md) | Closed and slow roads, as one record for each | |
+| [notices](notices.md) | Closed and slow roads, as one record for each | In part, by notices-at-every-box |
 | [recency](recency.md) | Who is newer, and one judge of it | |
+| [checked-result](checked-result.md) | Checking what each day and turn is served | |
+| [spread](spread.md) | How far the trips behind a coarse answer spread | |
 | **Privacy** | | |
 | [publishing](publishing.md) | Publishing without giving away a trip | |
 | [hold-back](hold-back.md) | Holding fresh trips back | |
