@@ -229,3 +229,12 @@ def test_a_query_names_a_feed_and_a_new_key_loses_nothing(courses, tmp_path):
             assert not second.progress.unsent
     with opened("agency=A&key=2") as again:
         assert len(again.progress.unsent) == 8
+
+
+def test_a_vehicle_that_goes_back_and_drives_its_legs_again_has_other_ids(courses):
+    again = journey(start=MORNING + dt.timedelta(minutes=20))
+    made, timing = courses(), Timing(courses(), {}, "clear")
+    rows = timed(made, [*journey(), *again])
+    assert len({row.id for row in rows}) == len(rows) == 16
+    twice = [row for one in [*journey(), *again] * 2 for row in timing.take(one)]
+    assert twice == rows * 2

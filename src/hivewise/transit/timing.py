@@ -25,6 +25,7 @@ GAP_S: Final = 400
 """Fixes that are further apart say too little of the legs between them."""
 _CLEAR: Final = 4.0
 """A fix counts only if any other pass of its place is so much more doubtful."""
+_LEGS_KEPT: Final = 200
 _SOURCE: Final = "gtfs"
 
 
@@ -41,6 +42,8 @@ class Seen(msgspec.Struct, array_like=True):
     """When the feed last gave that place, if it does not date its positions."""
     maybe_m: list[float] | None = None
     """If it is unclear where it was, in place of `along_m`. Empty if it was off its course."""
+    timed: list[int] = []
+    """The last legs that it has been timed on, since it may turn back and drive some again."""
 
     @property
     def heard_s(self) -> int:
@@ -70,6 +73,7 @@ class Timing:
 
     def _move(self, fix: Position) -> Iterator[Observation]:
         last = self.seen.get(fix.vehicle)
+        timed = last.timed if last and last.trip == fix.trip and last.at_s < fix.at_s else []
         if last is not None and (last.trip != fix.trip or abs(fix.at_s - last.heard_s) > GAP_S):
             last = None
         if last and fix.at_s <= last.heard_s:
@@ -85,7 +89,7 @@ class Timing:
         was_m = [] if not last else [last.along_m] if last.maybe_m is None else last.maybe_m
         passes_m = run.locate(fix, _CLEAR, was_m, fix.at_s - last.at_s if last else 0)
         self.fixes["off_course" if not passes_m else "used" if run.course.legs else "off_map"] += 1
-        seen = Seen(fix.trip, fix.at_s, fix.place, passes_m[0] if passes_m else 0.0)
+        seen = Seen(fix.trip, fix.at_s, fix.place, passes_m[0] if passes_m else 0.0, timed=timed)
         if len(passes_m) != 1:
             # It says nothing, so the chain goes on from the last fix. But a detour ends that.
             if not was_m or (not passes_m and run.course.is_left(fix.place)):
@@ -114,17 +118,20 @@ class Timing:
                 if segment == road.segment and is_sound:
                     yield Observation(
                         segment, dt.datetime.fromtimestamp(round(at_s), dt.UTC), self._weather,
-                        seconds, self._id(fix, run, leg, round(at_s)), mode=mode, source=_SOURCE,
+                        seconds, self._id(fix, run, leg, round(at_s), seen), mode=mode,
+                        source=_SOURCE,
                     )  # fmt: skip
 
-    def _id(self, fix: Position, run: Run, leg: Leg, entered_s: int) -> str:
+    def _id(self, fix: Position, run: Run, leg: Leg, entered_s: int, seen: Seen) -> str:
         """The second depends on the timetable and on earlier fixes, so it is a last resort."""
         vehicle = f"{id_of(fix.vehicle, fix.trip):x}"
         if entered_s < self._old_ids_s or run.trip.repeats:
             return f"{vehicle}-{leg.road.segment:x}-{entered_s:x}"
         day = round(run.day_s(leg.from_m, entered_s))
         turn = sum([one.name == leg.name and one.from_m < leg.from_m for one in run.course.legs])
-        return f"{vehicle}-{id_of(str(day), fix.start, str(leg.name), str(turn)):x}"
+        name = id_of(str(day), fix.start, str(leg.name), str(turn))
+        seen.timed = [*seen.timed[-_LEGS_KEPT:], name]
+        return f"{vehicle}-{name:x}.{seen.timed.count(name)}"
 
 
 def _follows(run: Run, last: Seen, seen: Seen) -> bool:
