@@ -32,4 +32,4 @@ Austin's timetable has no shapes, departure times or named stops, so it shows on
 | --- | ---: | ---: | ---: | ---: | ---: |
 | Before | 196,546 | 0 | 10.9% | 7.9% | 89.3% |
 | One id for each leg of a run | 192,732 | 341 | 10.9% | 7.9% | 89.5% |
-| With an id for each time that it is driven | LAST
+| With an id for each time that it is driven | 192,980 | 93 | 10.9% | 7.9% | 89.5% |

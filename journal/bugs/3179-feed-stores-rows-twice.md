@@ -11,7 +11,7 @@
 **Fix.** The id names the vehicle, trip, service day, start and leg, and how often it has been timed there. The same pass with another time then conflicts, and draws the warning.
 New ids would double what 0.9.0 has fed. So legs from before it last wrote a feed's file in that box's folder keep their old ids.
 
-**Cost.** Those older legs can still be doubled by another timetable, and so can a trip that repeats and has no `start_time`. A vehicle that drives the same trip again in one day, after over 13 minutes out of the feed or on another trip, is stored once, with the warning.
+**Cost.** Those older legs can still be doubled by another timetable, and so can a trip that repeats and has no `start_time`. A vehicle that drives the same trip again in one day, after over 13 minutes out of the feed or on another trip, is stored once, with the warning: in Austin, 93 passes of 193,073.
 
 **What failed.** At first a run had one id for each leg. But Austin's buses sometimes turn back, or keep their trip's id for another round, so 341 of 193,073 true passes were refused.
 

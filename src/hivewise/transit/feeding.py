@@ -24,7 +24,7 @@ from hivewise.transit.positions import Snapshot
 from hivewise.transit.timing import Seen, Timing
 
 BATCH: Final = 2000
-_TAKEN: Final = "it has them already, with another weather or by another timetable"
+_TAKEN: Final = "it has them already, with another weather or timetable, or from an earlier round"
 
 
 class Progress(msgspec.Struct):
