@@ -1,5 +1,6 @@
 """A stranded phone names its zones in single packets. hub/entry/pleas.py has the hubs' part."""
 
+from itertools import cycle
 from math import inf
 from typing import Final
 
@@ -17,6 +18,8 @@ _MOST_HUBS: Final = 12
 """Enough for its entry and its spares, which are the hubs that it has tickets for."""
 _READERS: Final = 3
 """A hub that has given it no ticket passes its plea on to so many that have. Some may be dead."""
+_MOST_PASSERS: Final = 32
+"""Among so few hubs, a phone that lacks its spares' tickets gives each of them one plea."""
 _MOST_BUSY: Final = 2
 """So many busy hubs get its pleas. Each plea adds to their queues, and they read only a few."""
 _IN_TIME_S: Final = GRACE_S - 2 * EPOCH_S
@@ -31,6 +34,7 @@ _SILENT_S: Final = 0.9
 class Pleader:
     def __init__(self, parts: Parts, search: Search) -> None:
         self._parts, self._search, self._urged_at = parts, search, -inf
+        self._spread_at = -inf
 
     def plead(self, zones: list[int], stranded_at: float, views: list[View]) -> None:
         """With the hubs that answer pings. Answers may be lost or come too late, so in the grace of
@@ -62,9 +66,16 @@ class Pleader:
         passers = [] if any(map(wire.has_ticket, answering)) else answering
         if tells_all and not answering and len(direct) + _READERS <= _MOST_HUBS:
             passers = [to for to in untold if to not in direct]
-        for seat, to in (met or ticketed)[:_READERS] if passers else ():
-            # At random, or one hub would pass on every phone's.
-            wire.tell(parts.host.random.choice(passers), seat, wire.seal(to, plea))
+        readers = (met or ticketed)[:_READERS] if passers else []
+        # At random, or one hub would pass on every phone's.
+        through = [parts.host.random.choice(passers) for _ in readers]
+        is_blind = is_urgent and not answering and len(roster) <= _MOST_PASSERS
+        if readers and is_blind and now >= self._spread_at + GRACE_S:
+            # Any one may be the only hub in reach, over a path that leaves time for one plea.
+            self._spread_at = now
+            through += [to for to in passers if to not in through]
+        for passer, (seat, to) in zip(through, cycle(readers)):
+            wire.tell(passer, seat, wire.seal(to, plea))
 
     def _spare_the_busy(self, hubs: list[Address], is_long: bool) -> list[Address]:
         """On a short list a busy hub labels every zone when it is nudged. On a long one it must be
