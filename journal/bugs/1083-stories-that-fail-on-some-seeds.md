@@ -22,7 +22,7 @@
 | An expert that is told is reachable at once; the loss of a home wakes no phone | 1 each | Not traced | Open |
 | A volunteer whose copies are often lost | 1 | One asker's reply timed out, and it gave its own answer with a label. The set-up, which failed on six seeds in 0.7.0, now holds. | Open |
 | Entries carry a hot zone at 350 questions a second | 4 | Full keepers send their askers to other boxes, each on its own, so three can land on one that has room for two. Asked live, entries also pass some questions to the full keepers. 89 to 95% are answered. | Open |
-| The same at 275 a second, with deposits | Seed 1 | Two askers sent all their questions to one full keeper. It refused 6 of 550 as busy, and their own pacing refused 28 more, so 93.8% were answered. Why they stayed there was not traced. No answer was wrong, or shown after its erase. | Open, and expected to fail |
+| The same at 275 a second, with deposits | Seed 1 | Two askers sent all their questions to one full keeper. It refused 6 of 550 as busy, and their own pacing refused 28 more, so 93.8% were answered. Why they stayed there was not traced. No answer was wrong, or shown after its erase. Other changes moved the draws: 2 of 51 seeds had 95% or less, and now none of 107, though the worst has 96.2% in the same way. So a second story now judges each asker, over several seeds. | Open, and that story is expected to fail |
 
 **Fix.** Three stories were wrong, and are mended as above. At 350 a second the hot zone's story had been allowed to fail in any way. It must now answer 80%, where its keepers alone could take 69%, and keep off erased answers.
 

@@ -125,14 +125,8 @@ def test_askers_leave_dismissed_volunteers_and_lose_no_question(seed):
     assert {one.visits[1][0] for one in asked[-6:]} == {"f"}
 
 
-@both_ways
-@pytest.mark.parametrize("rate", [275, 350])
-def test_entries_with_room_carry_a_hot_zone_and_keep_off_erased_answers(
-    seed, deposit_s, rate, request
-):
+def hot_zone(seed, deposit_s):
     """Its four keepers can take 240 questions a second, and no phone is willing."""
-    if (seed, deposit_s, rate) == (1, LONGEST_LEASE_S, 275):
-        request.applymarker(known_issue("1083, two askers stay with a full keeper"))
     story = Story(Peer, seed=seed, deposit_s=deposit_s)
     story.boxes([f"f{n}" for n in range(ENOUGH_HUBS)], capacity=60)
     story.phone("expert", dict.fromkeys(ROAD, 0.6), relay=False)
@@ -140,7 +134,25 @@ def test_entries_with_room_carry_a_hot_zone_and_keep_off_erased_answers(
         story.phone(f"p{n}", relay=False)
     story.settle()
     story.run(15)  # until they have left their seeds, so that each asker has a box to itself
-    askers = list({entry_of(story, name): name for name in named(story, "p")}.values())
+    return story, list({entry_of(story, name): name for name in named(story, "p")}.values())
+
+
+@known_issue("1083, askers stay with a full keeper")
+def test_every_asker_of_a_hot_zone_finds_an_entry_with_room(seed):
+    """Most towns have an asker that does not, so several are tried."""
+    for town_seed in range(seed, seed + 8):
+        story, askers = hot_zone(town_seed, LONGEST_LEASE_S)
+        asked, full = story.load(askers, ROAD, 275, 6)[-550:], keepers(story, HOT)
+        for asker in askers:
+            own = [one for one in asked if one.path[0] == asker]
+            refused = [one for one in own if not one.vouched and one.path[-1] in full]
+            should(len(refused) < 0.05 * len(own), f"keepers refused {asker} {len(refused)} times")
+
+
+@both_ways
+@pytest.mark.parametrize("rate", [275, 350])
+def test_entries_with_room_carry_a_hot_zone_and_keep_off_erased_answers(seed, deposit_s, rate):
+    story, askers = hot_zone(seed, deposit_s)
     asked = story.load(askers, ROAD, rate, 6)[-2 * rate :]
     assert share(asked) > 240 / rate
     lenders = keepers(story, HOT)
