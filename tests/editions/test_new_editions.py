@@ -28,6 +28,7 @@ from tests.editions.publishing import (
     vouched,
     write_map,
 )
+from tests.known.issues import known_issue, should
 
 TUESDAY = MONDAY + dt.timedelta(1)
 HOLIDAY = f"holidays = [{TUESDAY}]"
@@ -333,3 +334,20 @@ async def test_wait_gives_up_on_a_box_whose_map_differs(town, box, monkeypatch):
     await eventually(met)
     with pytest.raises(AssertionError, match="error: not yet: box has another map"):
         await hivewise("wait", "--config", town.folder / "other/node.toml")
+
+
+@known_issue("a replaced map on a read-only mount costs a phone its edition for a while (bug 3460)")
+async def test_a_phone_keeps_its_edition_when_its_read_only_mount_is_replaced(town, monkeypatch):
+    monkeypatch.setattr(shelf, "_is_read_only", lambda _: True)
+    edition, own = await publish(town, ROADS), town.folder / "app.map"
+    shutil.copy(town.folder / "city.map", own)
+    config = town.configure("phone", seeds=("127.0.0.1:9",), map=own)
+    shutil.copy(edition, given := town.folder / "phone/credentials/edition")
+    async with embed(config) as phone:
+        number = (await phone.status()).edition
+    assert number
+    given.unlink()
+    await publish(town, SPLIT)
+    (town.folder / "city.map").replace(own)
+    async with embed(config) as phone:
+        should((await phone.status()).edition == number, "it starts with none")

@@ -143,7 +143,18 @@ async def test_a_copy_that_only_lags_reads_the_other_before_it_refuses(copies, m
     assert await other.called.enrol(Install("van", new_key()))
     await other.called.box_visits()
     await own.called.box_visits()
+    assert not await own.refuses()
     assert await own.called.enrol(Install("van", new_key()))
+
+
+async def test_a_copy_with_a_gap_warns_without_waiting_for_the_other(copies, monkeypatch):
+    own, other, lost = copies
+    monkeypatch.setattr(server, "_LAG_S", 10**6)
+    assert await lost.called.enrol(Install("van", new_key()))
+    for copy in lost, own:
+        await copy.called.box_visits()
+    await own.start(copies=[other.url])
+    assert await own.refuses()
 
 
 @pytest.mark.parametrize("loss", [None, "unnoticed", "noted"])

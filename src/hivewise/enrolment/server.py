@@ -78,7 +78,7 @@ class Service:
         """The last orders whose retirements are on the disk."""
         self._tried, self._taking = self._stamps, asyncio.Lock()
         self._failures: dict[str, str] = {}
-        self._lag_s = 0.0
+        self._lag_s, self._only_lags = 0.0, False
         self._waiting: list[tuple[Callable[[], Any], asyncio.Future[Any]]] = []
 
     def app(
@@ -94,6 +94,7 @@ class Service:
                             await self._try(what, job)
                 for url in copies:
                     jobs[f"follow {url}"] = partial(self._follow, session, url, trust)
+                    jobs["catch up"] = self._watch_lag
                 jobs |= more_jobs or {}
                 tasks = [asyncio.create_task(self._repeat(*each)) for each in jobs.items()]
                 yield
@@ -185,6 +186,10 @@ class Service:
                 return True
         return False
 
+    async def _watch_lag(self) -> None:
+        """For `/healthz`, which must answer at once."""
+        self._only_lags = await self._catches_up()
+
     def _durably(self, work: Callable[[], _Result]) -> asyncio.Future[_Result]:
         """Its result comes once its changes are on the disk. All that wait share one commit."""
         loop = asyncio.get_running_loop()
@@ -241,8 +246,8 @@ class Service:
         return response
 
     async def _health(self, _: web.Request) -> web.Response:
-        gaps = [] if await self._catches_up() else [REFUSAL]
-        warnings = [*self._failures.values(), *gaps]
+        has_gap = bool(self._issuer.gaps) and not self._only_lags
+        warnings = [*self._failures.values(), *[REFUSAL] * has_gap]
         return _reply({"delegation": self._issuer.given.number, "warnings": warnings})
 
     # Its files
