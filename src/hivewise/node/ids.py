@@ -103,9 +103,12 @@ class AppIds:
         return STAYS if is_same else carry_of(pairs, city, own.geographic)
 
     def permanent(self, id: int) -> int | None:
-        if self.same or (self._names_newer and id not in self.map.segments):
+        if self.same or (self._is_earlier and id not in self.map.segments):
             return id
-        if id in self._lost or id not in self.map.segments:
+        if id not in self.map.segments:
+            is_known = id in self.city.zone_of or id in self.city.retired
+            return id if self._names_newer and is_known else None
+        if id in self._lost:
             return None
         return self._renaming.permanent.get(id, id)
 
