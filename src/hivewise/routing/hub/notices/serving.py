@@ -29,7 +29,7 @@ class Notices:
         self._host, self._tables, self._book, self._spreading = host, tables, book, spreading
         self._forebears: dict[int, dict[_Name, list[int]]] = {}
         """For a road of this map: the others that it is, or was part of, with all they became."""
-        self._city, self._tracing = host.city, 0
+        self._map, self._tracing = host.city.digest, 0
         self._serves, self._is_in_doubt = False, False
         self._reading, self._era, self._wall = -inf, 0, 0.0
         self._ends_at: dict[int, float] = {}
@@ -68,7 +68,7 @@ class Notices:
 
     def _in_force(self, road: int) -> list[Order]:
         """A later order for a road replaces those of the roads that it came from."""
-        book, own = self._book, self._book.order_of(self._city.register, road)
+        book, own = self._book, self._book.order_of(self._host.city.register, road)
         found = [] if own is None else [own]
         if road in self._forebears:
             latest, earlier = {road: 0 if own is None else own.number}, []
@@ -90,7 +90,7 @@ class Notices:
     # Changes
 
     def _note(self, order: Order, roads: list[int]) -> None:
-        city, zones = self._city, set[int]()
+        city, zones = self._host.city, set[int]()
         for road in roads:
             became = roads_now(city, order.register, road, order.roads[road])
             for heir in became:
@@ -107,9 +107,9 @@ class Notices:
 
     def tick(self) -> None:
         host, tables, spreading = self._host, self._tables, self._spreading
-        if host.city is not self._city:
-            is_new, self._city = host.city.digest != self._city.digest, host.city
-            if is_new and self._book.road_count:
+        if host.city.digest != self._map:
+            self._map = host.city.digest
+            if self._book.road_count:
                 self._forebears, self._tracing = {}, self._tracing + 1
                 tables.filing.slices.start(self._tracing_all())
         before, last = (self._serves, self._is_in_doubt, self._era), self._reading
