@@ -81,3 +81,11 @@ def test_a_wait_between_tall_buildings_is_timed_from_few_fixes(struck):
 def test_a_short_stop_at_the_kerb_is_not_its_roads_time(struck):
     seconds = matched(pulling_in(0, 60 if struck else 200))[1][3]
     should(seconds is None, f"the road takes {seconds} s")
+
+
+@unless_spared("guesses that end short of the tunnel's mouth pass for true fixes (3441)")
+def test_a_jam_is_not_timed_by_guesses_that_never_get_ahead(struck):
+    true = drive(sorted([*EAST, (2.5, 1)]), waits={(2.5, 1): 100})
+    fixes = drive(EAST)[: 70 if struck else 42] + true[178:]
+    seconds = matched(fixes)[1][2]
+    should(seconds is None or seconds > 100, seconds)

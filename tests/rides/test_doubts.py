@@ -40,6 +40,13 @@ def tunnel(random, is_slow, every_s, **how):
     return (guesses + true[78 + wait_s :])[::every_s], 20 + wait_s
 
 
+def underpass(random, is_slow, every_s, **how):
+    """No fix shows the junction below it, which can be timed only if the rider is soon through."""
+    wait_s = random.randrange(60, 200) * is_slow
+    fixes = drive(sorted([*EAST, (3.8, 1)]), waits={(3.8, 1): wait_s}, **how)
+    return (fixes[:75] + fixes[86 + wait_s :])[::every_s], 20 + wait_s
+
+
 async def asked(client):
     """A lone box labels every answer as `catching_up`, unless it has this graver reason."""
     reply = await client.ask(ROAD, "08:30", "clear", deadline_ms=5000)
@@ -48,7 +55,7 @@ async def asked(client):
 
 @pytest.mark.sweep(quick_every=8)
 @pytest.mark.parametrize("seed", range(8))
-@pytest.mark.parametrize("trouble", [plaza, roadworks, tunnel])
+@pytest.mark.parametrize("trouble", [plaza, roadworks, tunnel, underpass])
 async def test_an_answer_is_near_the_truth_or_labelled(box, trouble, seed):
     random, times_s = Random(seed), []
     share, every_s = random.choice([0.1, 0.6, 0.8]), random.choice([1, 2, 5])

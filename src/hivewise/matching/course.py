@@ -2,8 +2,9 @@
 
 from collections.abc import Generator, Iterable, Sequence
 from dataclasses import dataclass, field
-from itertools import accumulate
+from itertools import accumulate, pairwise
 from math import dist
+from statistics import median
 from typing import Final, TypeAlias, TypeVar
 
 from hivewise.matching.paths import SPACING_M, Paths, State
@@ -41,6 +42,11 @@ class Run:
     def ends_m(self) -> list[float]:
         """How far along it each pass ends."""
         return list(accumulate([one.end - one.start for one in self.passes]))
+
+    def pace_m_s(self, times: Sequence[float]) -> float:
+        """The usual one, from anchor to anchor."""
+        steps = pairwise(self.anchors)
+        return median([(to - at) / (times[b] - times[a]) for (a, at), (b, to) in steps])
 
 
 def finished(steps: Steps[Result]) -> Result:

@@ -8,7 +8,6 @@ journal/bugs/1766-short-stop-on-the-line.md has the measurements.
 from bisect import bisect_left, bisect_right
 from itertools import pairwise
 from operator import itemgetter
-from statistics import median
 from typing import Final
 
 from hivewise.matching.course import Run, Steps
@@ -70,7 +69,7 @@ def stopped_on(run: Run, times: list[float], passed_s: list[float], mode: Mode) 
         return set()
     ends_m = run.ends_m()
     seen = [(times[fix], along) for fix, along in run.anchors]
-    pace_m_s = median([(to - at) / (to_s - at_s) for (at_s, at), (to_s, to) in pairwise(seen)])
+    pace_m_s = run.pace_m_s(times)
     seen_s, stopped = [at_s for at_s, _ in seen], set[int]()
     for place in places:
         one, (from_s, to_s) = run.passes[place], passed_s[place : place + 2]

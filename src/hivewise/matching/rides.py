@@ -36,6 +36,8 @@ _EVEN: Final = 1.3
 _CLOSE_S: Final = 3.0
 """Within a longer gap, a junction is timed only this close to a fix, as at a tunnel's mouth."""
 _SHARPEST: Final = 0.5  # one plus the cosine of a turn. At sharper ones errors would grow too much
+_HELD_UP_S: Final = 10.0
+"""A leg in a gap is doubted if it seems to take so much over twice what the ride's pace gives."""
 _SHORTEST_S: Final = 0.01
 _AT_ONCE: Final = 1024
 
@@ -232,6 +234,7 @@ def _legs(
     in_doubt |= yield from route.left(run, passed_s)
     in_doubt |= yield from stopped_on(run, trace.times, passed_s, mode)
     in_doubt |= yield from parked_on(run, trace.times, passed_s, mode)
+    pace_m_s = run.pace_m_s(trace.times)
     waited_s = [0.0] * len(junctions)  # by each junction, for what lies ahead
     for stay, place in queued.items():
         for number in range(bisect_right(passed_s, stay.came_s), place + 1):
@@ -241,13 +244,19 @@ def _legs(
         enters_s, road = from_s - waited_s[place], one.road.segment
         seconds = round(to_s - waited_s[place + 1] - enters_s, 2)
         is_whole = one.start == 0 and one.end == one.road.length
+        is_seen = saw_entry and saw_exit
+        # The same gap may be short enough to be timed on quick days.
+        is_held_up = (
+            0 < place < len(run.passes) - 1
+            and (seconds - _HELD_UP_S) * pace_m_s > 2 * one.road.length
+        )
         is_timed = (
-            is_whole and saw_entry and saw_exit and one.road not in unsure
+            is_whole and (is_seen or is_held_up) and one.road not in unsure
             and _SHORTEST_S <= seconds <= MAX_SECONDS and is_possible(road, seconds, mode)
             and not trace.stops_in(from_s, to_s)
         )  # fmt: skip
         stops = trace.stops_before(from_s)
         leg = Driven(road, round(enters_s, 2), seconds if is_timed else None, stops)
-        legs.append(leg.doubted() if place in in_doubt else leg)
+        legs.append(leg.doubted() if place in in_doubt or not is_seen else leg)
         yield
     return legs
