@@ -61,7 +61,7 @@ def _blocks(marks: list[int]) -> bytes:
     return b"".join([(mark % (1 << 8 * _BLOCK)).to_bytes(_BLOCK, "big") for mark in marks])
 
 
-def _encrypted(blocks: bytes, zone: int) -> bytes:
+def _encrypted(blocks: bytes | memoryview, zone: int) -> bytes:
     """A tag is half of a block, so it cannot be turned back into its mark."""
     cipher = Cipher(algorithms.AES(zone.to_bytes(_BLOCK, "big")), modes.ECB())
     return cipher.encryptor().update(blocks)
@@ -205,7 +205,7 @@ class Seals:
         """A block for each mark from that one on, which starts with its seal."""
         if hashed:
             return b"".join([seal_of(m, zone).ljust(_BLOCK) for m in self._in_order[first:]])
-        return _encrypted(bytes(self._blocks[first * _BLOCK :]), zone)
+        return _encrypted(memoryview(self._blocks)[first * _BLOCK :], zone)
 
     def _binds(self, marks: list[int], record: Record) -> bool:
         is_a_phones = record.node.startswith(ALIAS_MARK)
