@@ -96,3 +96,14 @@ async def test_a_suspended_box_keeps_its_notices_and_its_past(path, monkeypatch,
         cut = read_row(rows.pop(DEPOSIT))[0]
         assert cut.items is None and cut.head.offers
     assert rows == kept | {b"n1": b"closed"}
+
+
+async def test_a_first_notice_that_is_cut_short_costs_no_deposit(path, monkeypatch):
+    await written(path, {DEPOSIT: row()})
+    with monkeypatch.context() as full:
+        full.setattr(rowfile, "note_original", no_room)
+        await written(path, {b"n1": b"closed"})
+    for _ in range(2):
+        rows, restored = await rows_in(path)
+        assert DEPOSIT in rows and not restored
+        await written(path, {b"n2": b"slow"})

@@ -233,3 +233,41 @@ def test_in_a_new_register_it_stays_on_its_road_whatever_id_that_has():
     assert factors(town, 6, 7, 200) == [CLOSED, CLEAR, CLOSED]
     gives(town, "f1", CLEAR, roads=[200])
     assert factors(town, 6, 7, 200) == [CLOSED, CLEAR, CLEAR]
+
+
+def split_map():
+    """Road 7 in two halves, and roads 9 and 10 as one."""
+    whole, left, right = ROADS[7], ROADS[9], ROADS[10]
+    half = replace(whole, length_m=whole.length_m / 2)
+    new = [
+        replace(half, segment=300, to_node=900, x=whole.x - whole.length_m / 4),
+        replace(half, segment=301, from_node=900, x=whole.x + whole.length_m / 4),
+        replace(left, segment=302, to_node=right.to_node, x=(left.x + right.x) / 2),
+    ]
+    new[2] = replace(new[2], length_m=2 * left.length_m)
+    heirs = {7: [Successor(300, 0.5), Successor(301, 0.5)]}
+    heirs |= {road: [Successor(302, 1, 0.5)] for road in (9, 10)}
+    roads = [*[road for road in ROADS if road.segment not in heirs], *new]
+    return revise(grid_city(), roads, heirs, edition=1)
+
+
+@pytest.mark.parametrize(("cleared", "left"), [([300, 301], CLEAR), ([300], CLOSED)])
+def test_a_road_that_comes_back_has_what_was_last_said_of_its_pieces(cleared, left):
+    town = Town(3)
+    gives(town, "f0", roads=[7])
+    remap(town, second := split_map())
+    town.run(GRACE_S)
+    gives(town, "f1", CLEAR, roads=cleared)
+    roads = [*[road for id, road in second.segments.items() if id not in (300, 301)], ROADS[7]]
+    heirs = {piece: [Successor(7, 1, 0.5)] for piece in (300, 301)}
+    remap(town, revise(second, roads, heirs, edition=2))
+    assert factors(town, 7) == [left]
+
+
+@pytest.mark.parametrize("joined", [9, 10])
+def test_in_a_new_register_it_stays_on_the_roads_that_its_own_became(joined):
+    town = Town(3)
+    gives(town, "f0", roads=[7, joined])
+    remap(town, CityMap(split_map().segments.values()))
+    town.run(GRACE_S)
+    assert factors(town, 6, 300, 301, 8, 302, 11) == [CLEAR, CLOSED, CLOSED, CLEAR, CLOSED, CLEAR]

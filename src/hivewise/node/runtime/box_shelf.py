@@ -10,6 +10,7 @@ from hivewise.node.runtime.driver import Driver
 from hivewise.node.runtime.reactor import clock
 from hivewise.node.runtime.rowfile import Changes
 from hivewise.node.runtime.shelving import DiskShelf
+from hivewise.pki.stamps import has_note
 from hivewise.routing.interface import NOTICE_ROWS
 from hivewise.routing.records import LIVE_S
 from hivewise.routing.saved import RECORD
@@ -27,18 +28,22 @@ def _is_order(key: bytes) -> bool:
 class BoxShelf(DiskShelf):
     def __init__(self, path: Path, driver: Driver) -> None:
         super().__init__(path, driver)
-        self._notices = DiskShelf(path.with_name(_NOTICES_FILE), driver, _is_order)
-        self._must_mend, self._surely_lapsed_at = False, inf
+        self._notices_path = path.with_name(_NOTICES_FILE)
+        self._notices = DiskShelf(self._notices_path, driver, _is_order)
+        self._must_mend = self._lacks_notices = False
+        self._surely_lapsed_at = inf
 
     @property
     def restored(self) -> bool:
         """A disk that may have lost notices that it confirmed proves nothing of its zones."""
-        return super().restored or self._notices.restored
+        return super().restored or self._lacks_notices
 
     async def open(self) -> None:
         await super().open()
+        # Its first write counts only once it has a note, and may have been cut short before that.
+        was_written = has_note(self._notices_path)
         await self._notices.open()
-        self._must_mend = self._notices.restored
+        self._must_mend = self._lacks_notices = was_written and self._notices.restored
 
     async def close(self) -> None:
         await super().close()

@@ -13,7 +13,7 @@ from hivewise.model.context import SLOT_BITS, SLOT_MASK, SLOTS_A_MODE, Context
 from hivewise.model.notices import RoadNotice
 from hivewise.routing.hub.messages import Order
 from hivewise.routing.hub.notices.book import Book
-from hivewise.routing.hub.notices.roads import roads_now
+from hivewise.routing.hub.notices.roads import is_covered, roads_now
 from hivewise.routing.hub.notices.spreading import Spreading
 from hivewise.routing.hub.replica.zones import Tables
 from hivewise.routing.interface import Host
@@ -67,7 +67,9 @@ class Notices:
             yield found
 
     def _in_force(self, road: int) -> list[Order]:
-        """A later order for a road replaces those of the roads that it came from."""
+        """A later order for a road replaces those of the roads that it came from. An id can come
+        back, so later orders for all of those replace its own too.
+        """
         book, own = self._book, self._book.order_of(self._host.city.register, road)
         found = [] if own is None else [own]
         if road in self._forebears:
@@ -76,6 +78,9 @@ class Notices:
                 if (order := book.order_of(name[0], name[1])) is not None:
                     latest[became[0]] = max(latest.get(became[0], 0), order.number)
                     earlier.append((order, became))
+            later = [its[0] for order, its in earlier if own and order.number > own.number]
+            if later and is_covered(self._host.city, road, later):
+                found = []
             for order, became in earlier:
                 if all(latest.get(heir, 0) <= order.number for heir in became):
                     found.append(order)
