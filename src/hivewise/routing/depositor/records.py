@@ -53,6 +53,8 @@ _SHORT_BACKLOG: Final = 256
 """Up to so many waiting zones are all named in each batch, as a hub of 0.7.0 needs."""
 CONTEXTS_A_TURN = 2000
 """After so many contexts or zones, the node serves others for a turn."""
+_WITNESS_S: Final = 3600.0
+"""A run's first change renews the witness, and so does the first after this long."""
 
 
 class Own:
@@ -124,7 +126,7 @@ class Depositing:
         self._has_receipt = self._has_fewer = self._is_filing = self._has_compared = False
         self._shown, self._awaited = set[int](), set[int]()
         """The zones whose numbers an entry has shown, and those whose it has asked for."""
-        self._awaited_until, self._skew_s = -inf, inf
+        self._awaited_until, self._witnessed_at, self._skew_s = -inf, -inf, inf
         known = [zone for zone in self._ledger.entries if zone in host.city.place_of]
         self._for_each(known, self._take_up)
         self._for_each([self._ledger.probe] * (self._ledger.probe >= 0), self._sweep)
@@ -166,6 +168,9 @@ class Depositing:
                 self._renew_witness(held)
             zone, at = self._unreviewed.popitem()
             room -= self._review(self.zones[zone], at, held)
+            if not has_renewed and zone in self._ledger.owed and self._is_witness_old():
+                has_renewed = True
+                self._renew_witness(held)
         self._ledger.write(partial(self._shelved, held))
         self._compare_maps()
         self._tell_of_fewer()
@@ -182,7 +187,11 @@ class Depositing:
         witness = min([zone for zone in zones if entries[zone].row], default=None)
         return None if witness is None else self.zones[witness]
 
+    def _is_witness_old(self) -> bool:
+        return self._agenda.now > self._witnessed_at + _WITNESS_S
+
     def _renew_witness(self, held: list[Turn]) -> None:
+        self._witnessed_at = self._agenda.now
         if (own := self._witness()) is not None and own.turn.zone not in self._ledger.owed:
             self._void(own)
             self._number(own, held)
