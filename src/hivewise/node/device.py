@@ -308,7 +308,12 @@ class Device:
             self.archive.ids.check_unchanged(began_with, erasure.segments or ())
             return self._store.begin_erase(erasure)
 
-        async with self._muting.if_held_up(), self._trips_turn, self.desk.workload.ride_turn:
+        async with (
+            self._muting.before_erasing(erasure) as withholding,
+            self._trips_turn,
+            self.desk.workload.ride_turn,
+        ):
+            await withholding
             await self.archive.catch_up()
             reply = await self._change(erase)
         if erasure.everything:  # its disk image may have been rolled back past other trips

@@ -4,10 +4,12 @@ Only the store knows which roads an erase or an area names, and its thread may b
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Callable, Iterator
-from contextlib import asynccontextmanager, contextmanager
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from contextlib import asynccontextmanager, contextmanager, suppress
+from functools import partial
 from typing import Final
 
+from hivewise.api.device import Erasure
 from hivewise.node.store.archive import Archive
 
 LOOK_S: Final = 1.0
@@ -32,6 +34,31 @@ class Muting:
         finally:
             watching.cancel()
             await asyncio.wait([watching])
+
+    @asynccontextmanager
+    async def before_erasing(self, erasure: Erasure) -> AsyncIterator[Awaitable[object]]:
+        """Round an erase's start. If that may be slow on a sound disk, only its roads go first.
+
+        The block takes its turn, and then awaits what it is given. A quick erase is spared this,
+        since its roads are learned again within the call, and nobody sees them withdrawn.
+        """
+        archive, store, token = self._archive, self._archive.store, object()
+        if not (archive.is_storing or store.erases_slowly):
+            async with self.if_held_up():
+                yield asyncio.gather()
+            return
+
+        async def withhold() -> None:
+            async with self.if_held_up():
+                with suppress(ValueError):  # the erase itself says what is wrong with it
+                    await archive.change(partial(store.expect_erase, token, erasure))
+
+        withholding = asyncio.create_task(withhold())
+        try:
+            yield withholding
+        finally:
+            await asyncio.wait([withholding])
+            await archive.change(partial(store.stop_expecting, token))
 
     async def _watch(self) -> None:
         looks = 0

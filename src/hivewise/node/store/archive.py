@@ -224,6 +224,10 @@ class Archive:
             self._committing = asyncio.create_task(self._commit_all())
         return await asyncio.shield(receipt)
 
+    @property
+    def is_storing(self) -> bool:
+        return self._committing is not None
+
     async def catch_up(self) -> None:
         """Returns once the batches that wait now are stored or refused."""
         if self._waiting:

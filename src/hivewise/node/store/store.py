@@ -12,6 +12,7 @@ from contextlib import suppress
 from datetime import UTC, date, datetime, timedelta, tzinfo
 from functools import cache, partial
 from pathlib import Path
+from typing import Final
 
 from msgspec.structs import replace
 
@@ -58,6 +59,9 @@ from hivewise.node.store.store_state import State
 from hivewise.node.store.upgrade.conversion import load_state
 from hivewise.routing.interface import Timed
 
+_LARGE_PHONE: Final = 20_000
+"""Rows. A phone goes through them all for any erasure, which then takes over a second."""
+
 _log = logging.getLogger(__name__)
 
 
@@ -93,6 +97,8 @@ class Store:
         self._is_box = is_box
         self._to_erase: set[int] | None = set()
         """The segments of erasures that are put off. None stands for all."""
+        self._coming: dict[object, set[int] | None] = {}
+        """The same, of each erasure that has yet to begin."""
         self._uncounted: Wishes | None = None
         """The wishes when the file was opened, until it has been checked against the tally."""
         with explained(folder):
@@ -160,7 +166,7 @@ class Store:
         self._eraser.on_erased = self._note_erased
         if self._eraser.is_behind:
             _log.warning("the store is older than the rider's last erasure, which is done again")
-        self._to_erase = self._eraser.doomed()
+        self._to_erase = self._doomed()
         if self._to_erase != set() or wishes.areas or (state.paused and private.shares):
             self._review(today)
         self._uncounted = wishes
@@ -469,6 +475,18 @@ class Store:
             self.work()
         return reply()
 
+    def expect_erase(self, token: object, erasure: Erasure) -> None:
+        """Withholds its roads until `stop_expecting`, and writes nothing. Raises ValueError."""
+        try:
+            self._coming[token] = self._eraser.foresee(erasure, self.ids)
+        except StoreError:
+            self._coming[token] = None
+        self._follow_doomed(self.wishes.share)
+
+    def stop_expecting(self, token: object) -> None:
+        self._coming.pop(token, None)
+        self._follow_doomed(self.wishes.share)
+
     def begin_erase(self, erasure: Erasure) -> Callable[[], Erased]:
         """It takes effect at once. Call what it returns when no longer both erasing and busy."""
         with suppress(StoreError):  # the erasure then waits
@@ -478,6 +496,11 @@ class Store:
             self.erased_ids += stored_ids(self._tally.path.parent)
         self.work()
         return lambda: reply(self.delay)
+
+    @property
+    def erases_slowly(self) -> bool:
+        """Whether even the first slice of an erasure may take seconds."""
+        return self._freshness is not None and self.count > _LARGE_PHONE
 
     @property
     def is_erasing(self) -> bool:
@@ -504,7 +527,14 @@ class Store:
             self.delay = None
         except StoreError as error:
             self.delay = error
-        if (doomed := self._eraser.doomed()) != self._to_erase or shared != self.wishes.share:
+        self._follow_doomed(shared)
+
+    def _doomed(self) -> set[int] | None:
+        some = self._eraser.doomed(), *self._coming.values()
+        return None if None in some else set[int]().union(*filter(None, some))
+
+    def _follow_doomed(self, shared: bool) -> None:
+        if (doomed := self._doomed()) != self._to_erase or shared != self.wishes.share:
             self._review(self.today)
             # Any usual spread was last taken without the withheld roads.
             if doomed == set() and self._stored.model.prior != NO_PRIOR:
@@ -565,5 +595,5 @@ class Store:
     def _withhold(self, ids: AppIds) -> tuple[PrivateRoads, set[int] | None]:
         private = self._private_roads(ids)
         private.cover_successors(self._stored.roads)
-        self._private, self._to_erase = private, self._eraser.doomed()
+        self._private, self._to_erase = private, self._doomed()
         return private, self._to_erase

@@ -177,6 +177,16 @@ class Eraser:
             self._reply, job, unplaced.difference(keys or ()).union(roads.described(spared))
         )
 
+    def foresee(self, erasure: Erasure, ids: AppIds) -> set[int] | None:
+        """What `doomed` would gain if it began now. Raises as `begin` does, and StoreError."""
+        roads, zone = self._stored.roads, self._stored.table.zone
+        erased_roads.check(erasure, ids, roads, zone)
+        if erasure.everything:
+            return None
+        pinned = replace(erased_roads.pin(erasure, ids, roads, zone)[0], in_any_source=True)
+        keys = self._doomed_by(_job_for(pinned, ids, roads))
+        return {segment for key in keys for segment in roads.counts_for(key)}
+
     def _save_as_rows(self, job: _Job) -> None:
         """The controls have little room on a full disk, and a list may be of any length."""
         numbers, done = list[int](), 0
