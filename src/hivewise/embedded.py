@@ -10,17 +10,20 @@ from typing import Final, NoReturn
 
 from hivewise.api.call_line import CallLine, Request
 from hivewise.api.encoding import ITEMIZE_HEADER
-from hivewise.api.errors import NotAllowed
+from hivewise.api.errors import NotAllowed, Unavailable
 from hivewise.api.target import Target
 from hivewise.client import Client
 from hivewise.node.config import load_config
 from hivewise.node.device import Device
 from hivewise.node.http.calls import CALLS
-from hivewise.node.http.dispatch import call_directly
+from hivewise.node.http.dispatch import Work, call_directly
 from hivewise.node.runtime.ask_stream import AskStream
 from hivewise.node.runtime.assembly import Node, serve
 
 _CALLS: Final = {(call.method, call.path): call for call in CALLS}
+_STOPPED: Final = "the node was stopped during this call"
+_FINISH_S: Final = 0.5
+"""A stop waits so long for the calls that are under way."""
 
 
 class _Home:
@@ -28,6 +31,26 @@ class _Home:
 
     def __init__(self, device: Device | None) -> None:
         self.device, self.pid, self.loop = device, os.getpid(), asyncio.get_running_loop()
+        self._calls: set[asyncio.Future[tuple[int, bytes]]] = set()
+
+    async def finish(self, work: Work) -> tuple[int, bytes]:
+        """As over HTTP, a call that has begun outlives a caller who gives up, but not the node."""
+        if self.device is None:
+            raise Unavailable(_STOPPED)
+        self._calls.add(call := asyncio.ensure_future(work()))
+        call.add_done_callback(self._calls.discard)
+        await asyncio.wait([call])
+        if call.cancelled():
+            raise Unavailable(_STOPPED)
+        return call.result()
+
+    async def end_calls(self) -> None:
+        """Or they would go on to use the data folder, when another node may have it."""
+        if self._calls:
+            await asyncio.wait(self._calls, timeout=_FINISH_S)
+        for call in self._calls:
+            call.cancel()
+        await asyncio.gather(*self._calls, return_exceptions=True)
 
 
 class _InnerLine(CallLine):
@@ -54,7 +77,7 @@ class _InnerLine(CallLine):
             return await asyncio.wrap_future(there)
         call = _CALLS[request.method, request.path]
         itemize = ITEMIZE_HEADER in (request.headers or ())
-        return await call_directly(device, call, request.body or b"", itemize=itemize)
+        return await call_directly(device, call, request.body or b"", self._home.finish, itemize)
 
     async def close(self) -> None:
         await super().close()
@@ -81,6 +104,7 @@ class _InnerClient(Client):
     async def _let_go(self) -> None:
         self._home.device = None
         await self.close()
+        await self._home.end_calls()
         del self._lines[self._home.pid, self._home.loop]
 
 

@@ -34,6 +34,8 @@ class Folder:
         import fcntl  # here, since a client uses this module on systems that have none
 
         def swap() -> None:
+            if file.closed:  # the block has been left, so nothing would ever close the pipe
+                return
             with suppress(OSError):  # it has swapped already, or the disk refuses: the lock stays
                 os.mkfifo(pipe, 0o600)
                 end = os.fdopen(os.open(pipe, os.O_RDONLY | os.O_NONBLOCK), "rb")

@@ -5,8 +5,9 @@ import codecs
 import json
 import logging
 import time
-from collections.abc import AsyncIterator, Collection
-from typing import Annotated, Any, Final
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection
+from functools import partial
+from typing import Annotated, Any, Final, TypeAlias
 
 import msgspec
 
@@ -26,6 +27,9 @@ from hivewise.pki.certs import CertificateError
 
 _READ_AT_ONCE: Final = 4096
 """A question's body of more bytes waits for a turn, since anyone may send many."""
+
+Outcome: TypeAlias = Awaitable[tuple[int, bytes]]
+Work: TypeAlias = Callable[[], Outcome]
 
 _log = logging.getLogger(__name__)
 
@@ -62,9 +66,12 @@ def written(result: object) -> bytes:
 
 
 async def call_directly(
-    device: Device, call: Call, body: bytes, *, itemize: bool = False
+    device: Device, call: Call, body: bytes, finish: Callable[[Work], Outcome], itemize: bool
 ) -> tuple[int, bytes]:
-    """The status and JSON that HTTP would give the owner. A GET's query is the body's object."""
+    """The status and JSON that HTTP would give the owner. A GET's query is the body's object.
+
+    `finish` runs the call once its argument has been read.
+    """
     arrived = time.monotonic()
 
     def failed(error: Exception) -> tuple[int, bytes]:
@@ -87,8 +94,7 @@ async def call_directly(
         argument = await from_body(call, pieces, device, itemize=itemize)
     except Exception as error:
         return failed(error)
-    # As over HTTP, a call that has begun is finished, even if its caller gives up.
-    return await asyncio.shield(handle(argument))
+    return await finish(partial(handle, argument))
 
 
 def from_query(call: Call, pairs: Collection[tuple[str, Any]]) -> object:
