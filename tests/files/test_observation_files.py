@@ -382,12 +382,26 @@ def test_a_key_that_is_given_twice_must_agree(tmp_path):
     assert [error.cause for error in errors] == ["two keys are named seconds"]
 
 
-@pytest.mark.parametrize("name", ["cut.csv.gz", "zeros.csv"])
-def test_a_short_log_with_a_further_column_gives_its_rows_before_a_fault(tmp_path, name):
+@pytest.mark.long
+def test_no_wrong_bit_in_a_gzip_file_gives_a_false_row(tmp_path):
+    text = HEADER + "".join(ROW.replace("\n", f"{n}\n") for n in range(10))
+    (path := tmp_path / "log.csv.gz").write_bytes(sound := gzip.compress(text.encode(), mtime=0))
+    true, refused = list(read_rows(path, CITY, ZONE)), 0
+    for bit in range(8 * len(sound)):
+        path.write_bytes((int.from_bytes(sound) ^ 1 << bit).to_bytes(len(sound)))
+        given = []
+        try:
+            given.extend(read_rows(path, CITY, ZONE, lambda error: None))
+        except FileError:
+            refused += 1
+        assert given in ([], true)
+    assert len(true) == 10 and refused > 4 * len(sound)
+
+
+def test_a_short_log_with_a_further_column_gives_its_rows_before_a_fault(tmp_path):
     text = (HEADER.replace("\n", ",id\n") + ROW.replace("\n", ",a\n")).encode()
-    content = gzip.compress(text)[:-8] if name.endswith(".gz") else text + bytes(2 << 20)
-    (tmp_path / name).write_bytes(content)
-    rows = read_rows(tmp_path / name, CITY, ZONE)
+    (tmp_path / "zeros.csv").write_bytes(text + bytes(2 << 20))
+    rows = read_rows(tmp_path / "zeros.csv", CITY, ZONE)
     assert next(rows)[1].id == "a"
     with pytest.raises(FileError):
         next(rows)

@@ -16,7 +16,7 @@ import msgspec
 from msgspec.structs import replace
 
 from hivewise.files.numbers import MAX_EXACT, DecimalMark, integer, number, with_decimal_point
-from hivewise.files.table import FileError, column_name, open_lines, read_table, stop
+from hivewise.files.table import FileError, check_intact, column_name, open_lines, read_table, stop
 from hivewise.files.times import city_time
 from hivewise.files.words import parse_mode, parse_weather
 from hivewise.model.citymap import CityMap
@@ -108,6 +108,7 @@ def read_rows(
                 return int(cells[3]) < _RARELY_FASTER * min(road.free_flow_s, last_s[road.segment])
         return False
 
+    check_intact(path)
     if path.name.lower().removesuffix(".gz").endswith(_JSON_SUFFIXES):
         rows = _json_rows(path, optional, refuse, decimal)
     else:
