@@ -7,11 +7,13 @@ import shutil
 import signal
 import socket
 from contextlib import asynccontextmanager
+from typing import get_args
 
 import pytest
 from aiohttp import test_utils, web
 from playwright.async_api import async_playwright
 
+from hivewise.api.replies import WORTH_A_RETRY, Reason
 from hivewise.node.config import PublicApi
 from hivewise.node.http import openapi
 from tests.client.test_http_api import self_signed
@@ -164,6 +166,7 @@ async def test_each_call_goes_to_one_box_and_ends_in_time_as_boxes_fail(town, ap
         route = {"segments": [1, 2], "time": "08:10", "weather": "rain", "deadline_ms": 5000}
         assert (await call("trip", route))["seconds"] == pytest.approx(120, rel=0.1)
         assert (await call("ask", QUESTION | {"time": "noon"}))["status"] == 400
+        assert (await call("ask", QUESTION | {"explain": True}))["steps"]
 
         # After a rest, the very first question passes over a paused box, and then over a dead one.
         boxes[paused].send_signal(signal.SIGSTOP)
@@ -188,14 +191,28 @@ async def test_each_call_goes_to_one_box_and_ends_in_time_as_boxes_fail(town, ap
         assert "expired" in (await call("ask", QUESTION))["message"]
 
 
-@pytest.mark.parametrize("call", ["ask", "trip"])
-@pytest.mark.parametrize(("reason", "leaves"), [("timeout", True), ("unknown", False)])
+def refusals():
+    for reason in get_args(Reason):
+        reply = {"outcome": "refusal", "reason": reason}
+        leaves = reason in {*WORTH_A_RETRY, "not_admitted", "upgrade_required"}
+        yield "ask", 200, [reply], leaves
+        yield "trip", 200, {"legs": [{"reply": reply}]}, leaves
+
+
+@pytest.mark.parametrize(
+    ("call", "status", "said", "leaves"),
+    [
+        *refusals(),
+        ("trip", 200, {"legs": [], "vouched_share": 0}, True),
+        ("trip", 200, {"legs": [], "vouched_share": 0.5}, False),
+        *[("ask", status, {}, status not in (400, 429)) for status in (400, 401, 404, 429, 503)],
+    ],
+)
 async def test_it_leaves_a_ready_box_that_refuses_through_its_own_trouble(
-    app, call, reason, leaves
+    app, call, status, said, leaves
 ):
     async def respond(request):
-        reply = {"outcome": "refusal", "reason": reason}
-        return web.json_response([reply] if call == "ask" else {"legs": [{"reply": reply}]})
+        return web.json_response(said, status=status if request.method == "POST" else 200)
 
     def box():
         site = web.Application()

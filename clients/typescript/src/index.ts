@@ -15,8 +15,10 @@ const FRESH_MS = 250;
 /** A request outlives its call by this much, or a slow link would never finish connecting. */
 const LINGER_MS = 5000;
 const LONGEST_MS = 5000;
-/** Refusals that another box may not give: this one may be cut off from its fellows, or slow. */
-const TROUBLES = new Set(["busy", "timeout", "no_route", "catching_up"]);
+/** Refusals that any box would give. With any other, this one may be cut off, stopped or slow. */
+const SETTLED = new Set(["unknown", "hop_limit", "invalid", "retired", "disputed", "notice"]);
+/** Statuses that blame the request. A 401 does not: the box's clock or keys may be wrong. */
+const APPS_FAULT = new Set([400, 413, 429]);
 
 export interface Settings {
   /** The URLs of boxes' public listeners. Each client starts at a random one. */
@@ -56,7 +58,7 @@ export class Hivewise {
     // Not GET /v1/ask: a browser would ask leave for each new URL, which takes a round trip.
     const body = { questions: [{ segment, time, weather }], ...options };
     try {
-      return (await this.#call<Reply[]>("ask-many", body, deadline_ms, (replies) => replies))[0];
+      return (await this.#call<Reply[]>("ask-many", body, deadline_ms, areSettled))[0];
     } catch (error) {
       if (!(error instanceof HivewiseError)) throw error;
       if (error.status === 429) return refusal("busy", error.message);
@@ -68,15 +70,18 @@ export class Hivewise {
   /** Gives the route's time before the deadline, or throws a `HivewiseError` by then. */
   async trip(route: Route): Promise<Trip> {
     const usualMs = route.line || route.arrive_by ? 2000 : 400;
-    const replies = (trip: Trip) => trip.legs.map((leg) => leg.reply);
-    return this.#call("trip", route, route.deadline_ms ?? usualMs, replies);
+    // With `totals_only` there are no replies to judge by, so some of the time must be vouched for.
+    const works = ({ legs, vouched_share }: Trip) =>
+      legs.length ? areSettled(legs.map((leg) => leg.reply)) : vouched_share > 0;
+    return this.#call("trip", route, route.deadline_ms ?? usualMs, works);
   }
 
+  /** The client stays with a box only while its results show that it `works`. */
   async #call<Result>(
     path: string,
     body: object,
     deadlineMs: number,
-    repliesIn: (result: Result) => Reply[],
+    works: (result: Result) => boolean,
   ): Promise<Result> {
     if (!(deadlineMs >= 1 && deadlineMs <= LONGEST_MS)) {
       throw new HivewiseError(400, `deadline_ms must be from 1 to ${LONGEST_MS}`);
@@ -92,17 +97,20 @@ export class Hivewise {
     try {
       const token = typeof this.#token === "string" ? this.#token : this.#token();
       const found = await Promise.race([Promise.all([token, this.#readyBox(ends)]), deadline]);
-      asked = found[1];
+      const box = (asked = found[1]);
       failure = new HivewiseError(504, `${asked} did not reply in time`);
       // A ping's time may include connecting, so it takes no more than a third.
       const leftMs = ends - performance.now();
       const deadline_ms = Math.max(1, Math.floor(leftMs - Math.min(this.#roundTripMs, leftMs / 3)));
-      const reply = this.#post<Result>(asked, path, found[0], { ...body, deadline_ms });
-      const result = await Promise.race([reply, deadline]);
-      if (repliesIn(result).some(isTrouble)) this.#doubt(asked);
-      return result;
+      const reply = this.#post<Result>(box, path, found[0], { ...body, deadline_ms });
+      const judged = reply.then((result) => {
+        if (works(result)) this.#heardAt.set(box, performance.now());
+        else this.#doubt(box);
+        return result;
+      });
+      return await Promise.race([judged, deadline]);
     } catch (error) {
-      if (asked && error instanceof HivewiseError && error.status >= 500) this.#doubt(asked);
+      if (asked && error instanceof HivewiseError && !APPS_FAULT.has(error.status)) this.#doubt(asked);
       throw error;
     } finally {
       clearTimeout(timer);
@@ -124,7 +132,6 @@ export class Hivewise {
       throw new HivewiseError(503, `${box} failed: ${error}`);
     }
     if (!response.ok) throw new HivewiseError(response.status, said.error ?? response.statusText);
-    this.#heardAt.set(box, performance.now());
     return said as Result;
   }
 
@@ -177,8 +184,8 @@ async function isReady(box: string): Promise<boolean> {
   }
 }
 
-function isTrouble(reply: Reply): boolean {
-  return reply.outcome === "refusal" && TROUBLES.has(reply.reason);
+function areSettled(replies: Reply[]): boolean {
+  return replies.every((reply) => reply.outcome === "answer" || SETTLED.has(reply.reason));
 }
 
 function refusal(reason: string, detail: string): Refusal {

@@ -13,6 +13,8 @@ interface Options {
   /** Counted from the call. The default is 400, or 2,000 with a `line` or `arrive_by`. */
   deadline_ms?: number;
   hop_limit?: number;
+  /** Adds `steps` to each reply. */
+  explain?: boolean;
 }
 
 export interface Question extends Options {
@@ -51,12 +53,22 @@ export interface Notice {
   node: string;
 }
 
+/** One node's decision. `chose` is empty where the node replied. */
+export interface Step {
+  node: string;
+  chose: string;
+  expected: number;
+  why: string;
+  ms?: number | null;
+}
+
 interface Outcome {
   id: number;
   path: string[];
   detail?: string;
   vouched_by?: string;
   notice?: Notice;
+  steps?: Step[];
 }
 
 export interface Answer extends Outcome, Times {

@@ -28,6 +28,7 @@ class Questions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     date: dt.date | None = None
     deadline_ms: int = DEADLINE_MS
     hop_limit: int = HOP_LIMIT
+    explain: bool = False
 
 
 def check_many(count: int, deadline_ms: float, hop_limit: int) -> None:

@@ -26,7 +26,7 @@ async def answer_all(desk: Desk, asked: Questions, arrived: float, by_rider: boo
     check_many(count, asked.deadline_ms, asked.hop_limit)
     margin_s = question_margin_s(asked.deadline_ms)
     deadline = Deadline(desk.driver, arrived, asked.deadline_ms, margin_s)
-    batch = Batch(desk, deadline, asked.hop_limit, by_rider)
+    batch = Batch(desk, deadline, asked.hop_limit, by_rider, asked.explain)
     ends = time.monotonic() + deadline.left_s()
     found: Sequence[Context | Reply | None] = [None] * count
     with suppress(Unavailable):
