@@ -5,10 +5,9 @@ import datetime as dt
 import os
 from collections.abc import Callable, Iterable
 from contextlib import suppress
-from functools import partial
+from functools import lru_cache, partial
 from itertools import islice
 from pathlib import Path
-from time import monotonic
 from typing import Any, Generic, Self, TypeVar, cast
 
 from hivewise.api.encoding import FOLDER_HEADER
@@ -26,6 +25,7 @@ from hivewise.api.questions import (
 from hivewise.api.replies import Reply
 from hivewise.api.stream_line import StreamLine
 from hivewise.api.target import Target
+from hivewise.api.turns import called_at, queued_at
 from hivewise.model.context import WEATHERS, Mode, Weather
 from hivewise.node.config import load_config
 from hivewise.node.folder import Folder
@@ -127,6 +127,7 @@ class AskingClient(Generic[AnyLine]):
             deadline_ms=deadline_ms,
             hop_limit=hop_limit,
             explain=explain,
+            due=queued_at.get(),
         )
         if future.done():  # refused at once: an app that asks in a loop must still let others run
             await asyncio.sleep(0)
@@ -150,13 +151,19 @@ class AskingClient(Generic[AnyLine]):
 
         If one is malformed it raises, and asks none. A segment that the map lacks costs only its
         own answer: its reply is the refusal `invalid`. Questions about one context share a reply.
+        A large call that others keep waiting for half of its time is refused unread, as `busy`.
         """
-        due = monotonic()
-        asked = list(map(_parts, islice(questions, MAX_QUESTIONS + 1)))
+        due = called_at()
+        asked = list(map(_copied, islice(questions, MAX_QUESTIONS + 1)))
         check_many(len(asked), deadline_ms, hop_limit)
         _check_date(date)
         terms = mode_named(mode), date, int(deadline_ms), int(hop_limit), due
-        replies = await self._line().asker.submit_many(asked, *terms)
+        line = self._line()
+
+        async def ask() -> list[Reply]:
+            return await line.asker.submit_many(list(map(_parts, asked)), *terms)
+
+        replies = await line.turns.take(len(asked), due + deadline_ms / 2000, ask)
         for reply in replies:
             if reply.reason == "unavailable":
                 self._say_why(reply)
@@ -208,6 +215,11 @@ class AskingClient(Generic[AnyLine]):
         )
 
 
+def _copied(question: Any) -> Any:
+    """A generator may give the same list again, with other contents."""
+    return question[:] if type(question) is list else question
+
+
 def _parts(question: Any) -> tuple[int, int, Weather]:
     """The segment, hour and weather, as plain values even if they came from numpy."""
     try:
@@ -220,7 +232,12 @@ def _parts(question: Any) -> tuple[int, int, Weather]:
         segment = segment_id(segment)
     if weather not in WEATHERS:
         check_question(weather, DEADLINE_MS, HOP_LIMIT)
-    return segment, time_of_day(time).hour, WEATHERS[WEATHERS.index(weather)]
+    return segment, _hour(time), WEATHERS[WEATHERS.index(weather)]
+
+
+@lru_cache(maxsize=24 * 60)
+def _hour(time: str) -> int:
+    return time_of_day(time).hour
 
 
 def _check_date(date: object) -> None:

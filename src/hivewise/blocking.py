@@ -8,9 +8,11 @@ from collections.abc import Awaitable, Callable, Coroutine, Iterable, Mapping
 from contextlib import AbstractAsyncContextManager, AsyncExitStack, ExitStack, suppress
 from functools import partial
 from pathlib import Path
+from time import monotonic
 from typing import Any, Concatenate, Final, Generic, ParamSpec, Self, TypeVar
 
 from hivewise.api.errors import BadRequest, Unavailable
+from hivewise.api.turns import queued_at
 from hivewise.client import Client
 from hivewise.node.threads import in_thread
 
@@ -227,10 +229,16 @@ def _blocking(
     def call(self: "BlockingClient", /, *args: Arguments.args, **named: Arguments.kwargs) -> Result:
         ready = {name: _gathered(value) for name, value in named.items()}
         work = partial(method, self._client, *map(_gathered, args), **ready)
-        return self._runner().wait(work)
+        return self._runner().wait(partial(_since, monotonic(), work))
 
     call.__name__, call.__doc__ = method.__name__, method.__doc__
     return call
+
+
+async def _since(called: float, work: Callable[[], Awaitable[Result]]) -> Result:
+    """The wait behind other threads' calls counts toward a deadline."""
+    queued_at.set(called)
+    return await work()
 
 
 def _gathered(value: Any) -> Any:

@@ -48,6 +48,7 @@ from hivewise.api.rides import Fix, Ride
 from hivewise.api.speeds import Speeds, SpeedsWanted
 from hivewise.api.stream import HELD_HEADER
 from hivewise.api.target import Target
+from hivewise.api.turns import queued_at
 from hivewise.asking import AskingClient
 from hivewise.files.times import period_edge
 from hivewise.files.traces import MAX_FIXES, TOO_MANY
@@ -123,6 +124,8 @@ class Client(AskingClient[CallLine]):
         )
         check_question(weather, route.allowed_ms, hop_limit)
         wait_s = inside(route.allowed_ms, self._margin_s)
+        if (queued := queued_at.get()) is not None:
+            wait_s = max(queued + wait_s - monotonic(), 0.001)
         route = msgspec.structs.replace(route, deadline_ms=math.ceil(wait_s * 1000))
         data, target = encode_request(route), self._target
         began = sent = monotonic()

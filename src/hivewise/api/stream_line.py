@@ -6,11 +6,13 @@ from contextlib import suppress
 
 from hivewise.api.asker import Asker
 from hivewise.api.target import Target
+from hivewise.api.turns import Turns
 
 
 class StreamLine:
     def __init__(self, target: Target, margin_s: float) -> None:
         self.asker = Asker(target, margin_s, weakref.ref(self))
+        self.turns = Turns()
         self._ends_with_the_loop = self._close_at_last()
         with suppress(StopIteration):
             self._ends_with_the_loop.asend(None).send(None)
