@@ -3,6 +3,7 @@
 import asyncio
 import os
 from contextlib import nullcontext
+from types import SimpleNamespace
 
 import pytest
 
@@ -50,3 +51,51 @@ async def test_a_keeper_rests_between_small_writes_but_not_between_large_ones(
     await shelf.close()
     data = (tmp_path / "deposits").read_bytes()
     assert b"\1" * size not in data and bytes([min(at_once + 1, 3)]) * size in data
+
+
+@pytest.mark.parametrize("is_busy", [False, True])
+async def test_a_slow_disk_spends_its_syncs_on_writes_and_still_wipes_within_a_minute(
+    tmp_path, monkeypatch, syncs, is_busy
+):
+    def now():
+        return 1.2 * len(syncs)
+
+    monkeypatch.setattr(shelving, "REST_S", 0)
+    monkeypatch.setattr(shelving, "time", SimpleNamespace(monotonic=now))
+    monkeypatch.setattr(shelving, "RowFile", lambda path: RowFile(path, now))
+    shelf = shelving.DiskShelf(path := tmp_path / "deposits", nullcontext())
+    saved_at, saved = [], asyncio.Event()
+
+    def write():
+        shelf.write({b"r": b"figure %d." % len(saved_at)}, on_saved)
+
+    def on_saved():
+        saved_at.append(now())
+        data = path.read_bytes()
+        old = [n for n, at in enumerate(saved_at[1:]) if now() - at > 30]
+        kept.extend(n for n in old if b"figure %d." % n in data)
+        write() if is_busy and len(saved_at) < 30 else saved.set()
+
+    kept = []
+    await shelf.open()
+    while len(saved_at) < 30:
+        saved.clear()
+        write()
+        await saved.wait()
+        await shelf._writer
+    assert not kept and len(syncs) < 3 * 30  # a write takes two
+    await shelf.close()
+
+
+async def test_a_slow_disk_wipes_later_though_nothing_more_is_written(tmp_path, monkeypatch, syncs):
+    monkeypatch.setattr(shelving, "TIDY_S", 0.01)
+    monkeypatch.setattr(shelving, "_LONGEST_TIDY_S", 0.5)
+    monkeypatch.setattr(shelving, "REST_S", 0)
+    monkeypatch.setattr(shelving, "RowFile", lambda path: RowFile(path, lambda: len(syncs)))
+    shelf = shelving.DiskShelf(path := tmp_path / "deposits", nullcontext())
+    await shelf.open()
+    for row in b"a figure", None:
+        shelf.write({b"r": row}, lambda: None)
+        await shelf._writer
+    await eventually(lambda: asyncio.sleep(0, b"a figure" not in path.read_bytes()))
+    await shelf.close()

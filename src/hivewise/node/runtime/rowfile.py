@@ -47,6 +47,9 @@ UNSORTED_SHARE: Final = 1 / 64
 REST_S: Final = 2.0
 _REST_BYTES_S: Final = 1 << 20
 """Between sorts it rests so long, and a second more for so many bytes, as in a refill."""
+_SLOW_WRITE_S: Final = 0.25
+_REST_WRITES: Final = 50
+"""A sort holds up a write for five syncs. So a slow disk rests for as long as so many writes."""
 _RETRY_SORT_S: Final = 600.0
 """A sort that fails for lack of room fills the disk for a moment."""
 STEP_BYTES = 16 << 20
@@ -67,6 +70,9 @@ class RowFile:
         """Whether, when it was loaded, it may have lacked a write that was acknowledged."""
         self.is_behind = False
         """Whether it has been marked so, and not been written since."""
+        self.write_s = 0.0
+        """How long the last write took."""
+        self._rested_from = -inf
         self._places = Places()
         self._replaced: list[Place] = []
         self._is_pressing = False
@@ -152,6 +158,7 @@ class RowFile:
             (key, None, 0) if value is None else (key, len(value), crc32(value))
             for key, value in changes.items()
         ]
+        began = self._clock()
         if self.restored and self._end and not self._is_original:
             remove_notes(self.path)  # or a kill in this write could make a copy's note look sound
         with self._editing() as file:
@@ -166,6 +173,7 @@ class RowFile:
         self._enter(label, entries, values_at)
         self._dropped, self._blotted = {}, {}
         self._is_original, self.is_behind = True, False
+        self.write_s = self._clock() - began
         self._plan_sort()
 
     def _plan_sort(self) -> None:
@@ -220,7 +228,9 @@ class RowFile:
     @property
     def sort_in_s(self) -> float:
         """When `tidy` should next be called, if nothing more is written."""
-        return 0.0 if self.is_sorting else self._sort_at - self._clock()
+        rest_s = _REST_WRITES * self.write_s if self.write_s > _SLOW_WRITE_S else 0.0
+        rested_at = self._rested_from + min(rest_s, _RETRY_SORT_S)
+        return 0.0 if self.is_sorting else max(self._sort_at, rested_at) - self._clock()
 
     @property
     def is_sorting(self) -> bool:
@@ -232,7 +242,8 @@ class RowFile:
             sort.close()
 
     def _rest(self) -> None:
-        self._rest_until = self._clock() + REST_S + self._end / _REST_BYTES_S
+        self._rested_from = self._clock()
+        self._rest_until = self._rested_from + REST_S + self._end / _REST_BYTES_S
 
     def tidy(self, is_last: bool = False) -> None:
         """Overwrites what has been replaced, which takes no room. Raises OSError."""

@@ -23,6 +23,9 @@ REST_S = 0.15
 """After a keeper's smallest write. An entry repeats a batch that waits four times as long."""
 TIDY_S = 2.0
 """While more writes are waiting, replaced rows are overwritten only so often."""
+_TIDY_WRITES, _LONGEST_TIDY_S = 6, 15.0
+"""A slow disk rests from that for as long as so many writes take, even with none waiting, as the
+next would wait behind it. The limit keeps a withdrawn figure's stay under a minute."""
 _WORTH_A_SYNC = 16_000
 
 _log = logging.getLogger(__name__)
@@ -68,7 +71,7 @@ class DiskShelf(Shelf):
         """Each with whether it waits only for rows of the ledger."""
         self._writer: asyncio.Task[None] | None = None
         self._marker: asyncio.Task[None] | None = None
-        self._is_hung, self._tidy_at = False, -inf
+        self._is_hung, self._tidied_at = False, -inf
         self._timer: asyncio.TimerHandle | None = None
         self._patience: asyncio.TimerHandle | None = None
         self._closed = asyncio.Event()
@@ -189,10 +192,10 @@ class DiskShelf(Shelf):
             try:
                 await self._write_waiting()
                 is_last, is_busy = not self.is_open, bool(self._waiting)
-                is_due = self._file.is_sorting or time.monotonic() >= self._tidy_at
-                if is_last or not is_busy or is_due:
+                put_off_s = 0.0 if is_last else self._tidy_in_s(is_busy)
+                if put_off_s <= 0:
                     await in_thread(self._file.tidy, is_last)
-                    self._tidy_at = time.monotonic() + TIDY_S
+                    self._tidied_at = time.monotonic()
             except OSError as error:
                 failure = f"{self._file.path} cannot be written: {error.strerror}"
                 if failure != self._failure:
@@ -207,12 +210,18 @@ class DiskShelf(Shelf):
             else:
                 self._failure = ""
                 if not (self._waiting or self._unsaved) and (is_last or self.is_open):
-                    return self._tidy_later()
+                    return self._tidy_later(put_off_s if put_off_s > 0 else self._file.sort_in_s)
 
-    def _tidy_later(self) -> None:
+    def _tidy_in_s(self, is_busy: bool) -> float:
+        rest_s = min(_TIDY_WRITES * self._file.write_s, _LONGEST_TIDY_S)
+        if self._file.is_sorting or not (is_busy or rest_s > TIDY_S):
+            return 0.0
+        return self._tidied_at + max(rest_s, TIDY_S) - time.monotonic()
+
+    def _tidy_later(self, wait_s: float) -> None:
         if self._timer is not None:
             self._timer.cancel()
-        if self.is_open and (wait_s := self._file.sort_in_s) < inf:
+        if self.is_open and wait_s < inf:
             self._timer = asyncio.get_running_loop().call_later(wait_s, self._start_writer)
 
     async def _write_waiting(self) -> None:
