@@ -15,7 +15,7 @@ It is enough that three came after the last trip that counts, or a new queue wou
 | Stop taking slow streets for service roads | Not tried, since maps of 0.8.0 have no other sign of them. A crawl there now counts, and only a standstill is doubted. |
 | Delete the wider verge at junctions | Not tried. It keeps true waits between tall buildings, which would become labels. |
 
-**Real data.** Each was run once.
+**Real data.**
 
 | | Before | After |
 | --- | ---: | ---: |
@@ -26,6 +26,7 @@ It is enough that three came after the last trip that counts, or a new queue wou
 | Mismatch of `bench.rides.matching --held-out`, at 1, 10 and 30 s | 1.06, 1.29, 0.80% | the same |
 
 The later run of `first_day` also had other changes to the model, and was before the fix of [bug 3440](bugs/3440-jam-in-a-gap-is-dropped.md), which changes no timed leg.
+That tenth is within its noise. Two folds had risen, from 18.2 and 20.6% to 18.3 and 20.7%. Run again on the same code they gave 18.24 and 20.55%, and with no doubted leg stored, 18.24 and 20.59%.
 
 **Left.** A stop of 5 minutes is still no doubted pass, since it is hidden like a ride's end. Rides that were stored earlier have no doubted legs until they are sent again.
 One rider whose own passes were all quick bears out another's `guessed` answer, and so lifts the label.
