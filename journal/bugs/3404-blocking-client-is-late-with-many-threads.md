@@ -13,7 +13,7 @@
 **Cost.** One client starts about five calls of 1,000 questions in 200 ms while their replies are slow, and refuses the rest. It does not read a call that it refuses so, and so does not raise if that is malformed.
 
 In four runs with compiled nodes, on a machine with a load of 60, 5,250 to 9,445 questions were answered. Three had no late call. In the other, which began together with a test suite on the same cores, 9 calls took up to 0.46 s.
-In six runs with nodes that were not compiled, during the work, no call was late. The tester's embedded and `trip` loads were not run again.
+With nodes that were not compiled no call was late, but only 247 questions were answered. Embedded and not compiled, none was late and 1,427 were answered. The tester's `trip` load was not run again.
 
 **What failed.** Turns of 100 µs for each question were no better: 4,554 to 9,793 answers in three runs.
 
