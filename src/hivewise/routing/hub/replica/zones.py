@@ -106,11 +106,11 @@ class Tables:
         for zone, table in self.all.items():
             if table.left_at == inf and (zone not in own or number != self._list_number):
                 self._leave_unless_kept(table, zone in own)
+        changed_at, mapped = max(self._members.seating.changes, default=0), self._host.city.place_of
         for zone, table in self.all.items() if number != self._list_number else ():
-            is_former = zone in self._host.city.place_of and self._members.seat in keepers.formers(
-                zone
-            )
-            if not is_former or table.standing.sound_until < self._members.seating.changes[-1]:
+            # Only these are placed again, since that is dear.
+            is_recent = table.standing.sound_until >= changed_at and zone in mapped
+            if not (is_recent and self._members.seat in keepers.formers(zone)):
                 table.standing.release()
         self.fellows = {seat for zone in zones for seat in keepers.of(zone)} - {self._members.seat}
         gained = [zone for zone in zones if self.kept(zone) is None]
