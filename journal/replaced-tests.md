@@ -454,3 +454,25 @@ Someone who wrote none of them played the four schedules on `7479f1ce`, and read
 | The same, where a bridge is all that joins two groups | It goes by the guest's word alone. A guest whose own neighbours are all on its side can so lose such a bridge, if the hub has 16 others. It should then ping and dial again, and come last in the order. That case was not played. |
 | Seats that come as a list | The old and the new reading agree on 5,004 lists. The decoder bounds each seat, and so the memory. |
 | `describe` looks at 150 seats | Sound. It changes only which boxes a sentence names, and no cause or label. On a longer list, a flapping box is named only by its neighbours. Its tests pass. |
+
+## A reading of the changes since 0.9.0
+
+Someone who wrote none of them read every test, checker, mutation and model that lost or changed a line since `dc45528c`.
+
+| Change | Verdict |
+| --- | --- |
+| Assumption 8 of `spec/` | **Looser, and it hides a wrong answer.** Two new keepers confirm an erase and are installed again from unused credentials, while all that knew them are down. The erased answer is then served with no label. 0.9.0 refuses, unless those boxes are under a day old. `known/test_reinstalled_boxes.py` shows it in the simulator ([bug 3112](bugs/3112-a-list-before-its-boxes-strands-zones.md)). |
+| `coarse_hours_link_zones` | Looser. It let a phone's `busy` be any of 42 values, enough to name the hour. It now allows only the three that a road has and the seven that a class has, and a planted hour is caught. |
+| What that level tells | Whether a road's quietest trip was at night, by day or in the rush. It moves only in steps, and is far from placing a trip within 10 minutes. But it is new, and a night worker's is alike in all zones. [The thief who gained nothing](spread.md) was not tried on such riders alone, so that it links nobody is not shown. |
+| `still_labelled` | New, and narrowed after a seed failed it. It counts only `catching_up`, so an `expert_lost` that never ends would pass. No check of 0.9.0 was loosened. |
+| `test_narrow_links.py` | Its author had raised the bytes from 2.25 to 2.5 times, and the runs from 6 to 8. Both limits are back, and pass. The worst seed sends 1.51 times. |
+| `test_rolled_back_images.py` | The erase of everything had lost its first set-up. Both now run. In the first, the phone now finds its forgotten past and reports the longest lease, not the network's hour. That errs safely, and is asserted. |
+| `test_pacing.py` | Sound. The old one fails on an unlabelled answer that is the van's own and the best. Any other must still be labelled. |
+| `test_givers.py` | The same assertions, for a box that keeps its key. One with a new key no longer sweeps, which `scale/test_one_boxs_trouble.py` holds. |
+| `test_copies_grace.py` | As strict. The product now names a zone by its place. |
+| `check/test_disclosures.py` | Still exact. Besides `busy`, the new fields are spreads, pooled figures, versions, the operator's notices and the hubs' own state. |
+| Four mutations | Each is still caught by the same story. |
+| `spec/heirs.py`, `spec/pasts.py` | They follow the new rule, keep their claims, and gain clauses. This is by reading. `spec/cells` checked no shipped code. |
+| The erased stretch of a ride | It now runs on a box. A phone leaves out another journey at the same time too, and says so in its receipt. |
+| `keepers/full_disk_drops_a_closure`, ported | As strict. The original can no longer fill the disk. The port fails on 0.9.0 by the lost closure, and passes now. |
+| The rest | As strict or stricter, by reading. They follow new names and interfaces, lose a mark, or had asserted a bug. |

@@ -1,6 +1,6 @@
 # 3112. A list that comes before its boxes strands zones
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Found by:** an independent tester, in `operator/adding_boxes_by_the_guide_strands_deposits`
 
@@ -15,6 +15,7 @@ And a box that cannot be sure of being new, as after a day or a renewal, counted
 - A box whose credentials show no earlier run counts as blank beside sound tables at any age, as it did on its first day. Any of them that knew an earlier disk says so first.
 
 **Cost.** A retired box runs until two thirds have heard of its retirement. Assumption 8 of `spec/` now holds for a box of any age. It needs sound keepers that were down for the whole life of the earlier disk.
+An erase that had its receipt is then served again with no label, where 0.9.0 refused unless the box was under a day old. `tests/known/test_reinstalled_boxes.py` shows it, and is expected to fail.
 
 **What failed.** The first rule alone, where the old boxes can settle the list by themselves, as when four become six, and then restart.
 

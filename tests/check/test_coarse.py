@@ -9,7 +9,7 @@ from hivewise.lab.sim.simulate import simulate
 from hivewise.lab.world import Device, Event, Observations, Questions, World, write_world
 from hivewise.model import coarse, threes
 from hivewise.model.citymap import Segment
-from hivewise.model.context import is_coarse
+from hivewise.model.context import describe_slot, is_coarse
 from hivewise.routing.depositor.records import Depositing
 from tests.check.runs import faults
 
@@ -102,6 +102,12 @@ def test_a_phone_that_tells_its_hours_is_caught(play, monkeypatch):
         return (said := answer(self, kind)) and replace(said, hours=bytes(48))
 
     monkeypatch.setattr(coarse.Coarse, "_class_answer", with_hours)
+    assert "coarse_hours_link_zones" in faults(play())
+
+
+@pytest.mark.long
+def test_so_is_one_whose_busy_level_tells_the_hour(play, monkeypatch):
+    monkeypatch.setattr(coarse, "busy_of", lambda slot: describe_slot(slot)[1])
     assert "coarse_hours_link_zones" in faults(play())
 
 

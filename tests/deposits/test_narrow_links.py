@@ -42,7 +42,7 @@ def test_an_erase_overtakes_a_wide_deposit(seed):
     town.run(GRACE_S / 2)
     assert town.ask("f0", ROAD).node == "bob"
     town.until_receipt("ann", 120)
-    assert sum(sizes) < 2.5 * sum(records.values())
+    assert sum(sizes) < 2.25 * sum(records.values())
 
 
 @pytest.mark.long
@@ -50,7 +50,7 @@ def test_an_erase_overtakes_a_wide_deposit(seed):
 def test_runs_that_are_too_short_for_it_each_keep_their_receipts(ending):
     town, ann = town_behind(96, 0.1), "ann"
     town.publish(ann, dict.fromkeys(WIDE, 0.7))
-    for _ in range(8):
+    for _ in range(6):
         town.run(4)
         if ending == "told of sleep":
             town.network.call(town.devices[ann], lambda router: router.notify("will_sleep"))

@@ -22,12 +22,15 @@ from hivewise.lab.check.run import NEWS_S, Run
 from hivewise.lab.check.scoring import Scores
 from hivewise.lab.world import Floats, Ints
 from hivewise.model.coarse import class_of
-from hivewise.model.context import BY_CLASS, SLOT_MASK, SLOTS
-from hivewise.model.paces import MOST_BUSY
+from hivewise.model.context import BY_CLASS, SLOT_MASK, SLOTS, slot_of
+from hivewise.model.paces import MOST_BUSY, busy_of
 
 _FILES: Final = {"offers.csv": "coarse.csv", "sent_confidences.csv": "sent_coarse.csv"}
 _ONLY_BY_THE_HOUR: Final = ("turns.csv", "weekdays.csv", "served.csv", "nearby.csv")
 _FEWEST_ROADS: Final = 3
+_ROAD_LEVELS: Final = [busy_of(slot_of("weekday", hour, "clear")) for hour in (3, 12, 8)]
+"""All that a phone may say of the hours behind a road's answer: night, day or rush."""
+_CLASS_LEVELS: Final = range(0, MOST_BUSY + 1, 6)
 
 
 class View(Run):
@@ -156,9 +159,11 @@ def _beside(run: Run, view: View, fine: Offers, roads: Offers, offers: Offers) -
     moved = History(np.concatenate(keys[:2]), np.concatenate((fine.at_s, roads.at_s)))
     before, after = (moved.count(keys[2], offers.at_s + s) for s in (-SAME_COMMIT_S, SAME_COMMIT_S))
     is_phone = ~run.is_fog[offers.device]
+    levels = (np.isin(offers.details, allowed) for allowed in (_CLASS_LEVELS, _ROAD_LEVELS))
+    is_rough = np.where(offers.context % SLOTS > 0, *levels)
     return {
         "beside_fine": found(among(roads, both), describe(roads)),
         "lone_class": found(is_class & ~among(offers, enough), describe(offers)),
         "class_step": found(is_class & is_phone & (before == after), describe(offers)),
-        "hours_link_zones": found((offers.details > MOST_BUSY) & is_phone, describe(offers)),
+        "hours_link_zones": found(~is_rough & is_phone, describe(offers)),
     }
