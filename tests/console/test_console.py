@@ -11,7 +11,7 @@ from dataclasses import replace
 from datetime import datetime
 from functools import partialmethod
 from itertools import pairwise, product
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import aiohttp
 import msgspec
@@ -21,16 +21,16 @@ from playwright.async_api import async_playwright, expect
 
 from hivewise import Client
 from hivewise.api.meanings import REASONS
-from hivewise.api.replies import Leg, Reply, Step, Trip
+from hivewise.api.replies import Leg, Nearby, Reply, Step, Trip
 from hivewise.cli.show import describe_reply
 from hivewise.lab.cluster.cluster import Cluster
 from hivewise.lab.cluster.options import Options
 from hivewise.lab.console import serve
 from hivewise.lab.console import show as show_module
 from hivewise.lab.console.commutes import route_through
-from hivewise.lab.console.journey import describe, hops_of
+from hivewise.lab.console.journey import describe, hops_of, stops_of
 from hivewise.lab.console.layout import Layout
-from hivewise.lab.console.narration import about_labels
+from hivewise.lab.console.narration import about_a_route, about_labels
 from hivewise.lab.console.show import FRESH_S, Show
 from hivewise.lab.console.survey import Survey
 from hivewise.lab.world import write_world
@@ -271,6 +271,7 @@ async def test_the_figures_and_the_words_are_explained(page):
         ("catching_up", 40, "usually ends within 100 s."),
         ("catching_up", 140, f"{REASONS['catching_up']}."),
         ("disputed", 40, f"{REASONS['disputed']}."),
+        ("disputed", None, f"{REASONS['disputed']}."),
     ],
 )
 async def test_no_end_to_labels_is_promised_that_is_past_or_unknown(reason, since_s, ending):
@@ -555,6 +556,61 @@ async def test_a_short_degraded_route_has_its_length_and_its_reason(page, survey
     await page.click("#route")
     await expect(page.locator("#meaning")).to_contain_text(REASONS["catching_up"])
     await expect(page.locator("#facts")).to_contain_text("22 m")
+
+
+async def test_with_no_box_nothing_keeps_recovers_or_knows_what_boxes_did(surveyed, monkeypatch):
+    survey, show = surveyed
+    monkeypatch.setattr(show, "_cluster", Mock(running={"phone-2"}))
+    show._asleep, survey.hubs = {"phone-1"}, lambda: {"phone-2": None}
+    show._latest.append(show_module._Tally(labels=Counter(catching_up=9), waits_ms=[1.0] * 9))
+    show._trouble = "kill", time.monotonic()
+    state = show.state("08:10", "clear")
+    assert "no keeper runs" in state["story"][0] and "until they return" in state["story"][1]
+    assert state["hours"][8] == sum(map(bool, state["known"]))
+
+
+async def test_a_hop_that_refuses_each_retry_is_said_to_once():
+    steps = [Step("fog", "", 0, f"replies: {why}") for why in ("unknown", "vouched for", "unknown")]
+    reply = Reply(1, "refusal", ["ann", "fog"], "unknown", steps=steps)
+    assert stops_of(reply, "ann", str)[1]["did"] == "replies with no answer"
+
+
+async def test_a_route_whose_legs_are_all_vouched_for_is_not_said_to_lack_that():
+    leg = Leg(8812, datetime.min, "answer", 5, 4, 6, Reply(1, "answer", []))
+    assert "another queue" in about_a_route(Trip(5, 4, 6, 0, 0, True, [leg]))
+
+
+@pytest.mark.long
+async def test_a_guess_says_what_it_rests_on(page, surveyed):
+    survey, show = surveyed
+    nearby = Nearby("weekday", 8, "rain", 29, 20, 40, "fog-0", 0, 0.1, rests_on="class")
+    reply = Reply(1, "refusal", ["ann"], "unknown", nearby=nearby)
+    leg = Leg(8812, datetime.min, "nearby", 5, 4, 6, reply, rests_on="other_hour")
+    survey.clients["phone-1"].trip = AsyncMock(return_value=Trip(5, 4, 6, 1, 0, True, [leg]))
+    show._an_asker = lambda: "phone-1"
+    asked = describe(reply, "ann", str) | {"question": QUESTION, "wait_ms": 40, "best": 0}
+    await page.route("**/api/ask", lambda route: route.fulfill(body=msgspec.json.encode(asked)))
+    await page.click("#ask")
+    await expect(page.locator("#facts")).to_contain_text("29 s, going by like roads")
+    await expect(page.locator("#facts")).not_to_contain_text("Nearest known")
+    body = msgspec.json.encode(await show.route("8812", "08:10", "snow"))
+    await page.route("**/api/route", lambda route: route.fulfill(body=body))
+    await page.click("#route")
+    await expect(page.locator("#facts")).to_contain_text("From other hours or weather")
+
+
+@pytest.mark.long
+async def test_a_small_window_that_opens_in_the_rain_shows_it_and_the_words_from_the_top(page):
+    async def in_rain(route):
+        await route.fulfill(json=await (await route.fetch()).json() | {"raining": True})
+
+    await page.set_viewport_size({"width": 390, "height": 400})
+    await page.route("**/api/state", in_rain)
+    await page.reload()
+    await expect(page.locator("#moment")).to_have_text("at 08:10, rain")
+    await page.unroute_all(behavior="ignoreErrors")
+    await page.click("text=What is this?")
+    await expect(page.locator("#about")).to_be_in_viewport()
 
 
 @pytest.mark.long

@@ -39,7 +39,8 @@ def stops_of(reply: Reply, asker: str, resolve: Resolve) -> list[dict[str, str]]
     stops = []
     for shown in reply.path or [asker]:
         name = resolve(shown)
-        deeds = [did(step) for step in reply.steps or () if resolve(step.node) == name]
+        own = [step for step in reply.steps or () if resolve(step.node) == name]
+        deeds = list(dict.fromkeys(map(did, own)))  # each retry ends in the same words
         if not deeds and reply.node and name == resolve(reply.node):
             deeds = ["answers from its own trips"]
         elif not deeds and reply.outcome == "refusal":

@@ -15,7 +15,7 @@ _MANY_REFUSED: Final = 0.25
 
 
 def about_trouble(
-    killed: Sequence[str], cut_off: int, healed: bool, raining: bool, asleep: int, hubs: int
+    killed: Sequence[str], cut_off: int, healed: bool, raining: bool, asleep: int, keepers: int
 ) -> str:
     said = ["The cut has healed."] if healed else []
     if killed:
@@ -23,8 +23,8 @@ def about_trouble(
     if cut_off:
         said.append(f"{cut_off} western devices are cut off, and each side is on its own.")
     if asleep:
-        keepers = "the keepers that run give" if hubs else "no keeper runs to give"
-        said.append(f"{asleep} phones are asleep, and {keepers} the answers that they left.")
+        who = "the keepers that run give" if keepers else "no keeper runs to give"
+        said.append(f"{asleep} phones are asleep, and {who} the answers that they left.")
     if raining:
         said.append("It is raining, and phones are learning the wet roads.")
     return " ".join(said) or "Every device is in reach. Phones keep asking about random roads."
@@ -50,29 +50,41 @@ def about_a_route(trip: Trip) -> str:
     for reason, legs in reasons.most_common():
         if reason is not None and reason != "unknown":
             return f"It is degraded. For {legs} of them, {REASONS.get(reason, reason)}."
-    return "It is degraded, since a part of its time is not vouched for."
+    if guessed := sum(leg.source != "answer" for leg in trip.legs):
+        return f"It is degraded, since the times of {guessed} of them are guessed."
+    if trip.off_map_m:
+        return "It is degraded, since the way between some of them is guessed."
+    return "It is degraded: some of those devices may have waited in another queue, or made stops."
 
 
 def about_labels(
-    labels: Counter[str], replies: int, since_s: float | None, refused: int = 0
-) -> str:
-    """`since_s` is the time since a button broke or mended something, and None during a cut."""
+    labels: Counter[str], replies: int, since_s: float | None, refused: int = 0,
+    has_quorum: bool = True,
+) -> str:  # fmt: skip
+    """`since_s` is the time since a button broke or mended something, and None during a cut.
+
+    A quorum is over a third of the fog boxes.
+    """
     if not replies:
         return ""
-    said = _about_labels(labels, replies, since_s)
+    said = _about_labels(labels, replies, since_s, has_quorum)
     if refused / replies <= max(_MANY_REFUSED, labels.total() / replies):
         return said
     return f"{refused / replies:.0%} of questions are refused. {said}"
 
 
-def _about_labels(labels: Counter[str], replies: int, since_s: float | None) -> str:
+def _about_labels(
+    labels: Counter[str], replies: int, since_s: float | None, has_quorum: bool
+) -> str:
     if (share := labels.total() / replies) < _NOTICEABLE:
         return f"{'Hardly any' if share else 'No'} answer is marked degraded."
     reason = labels.most_common(1)[0][0]
     opening = f"{share:.0%} of replies are marked degraded:"
-    if since_s is None:
+    if not has_quorum:
+        return f"{opening} too few fog boxes run to vouch. That lasts until they return."
+    if since_s is None and reason in ("catching_up", "expert_lost"):
         return f"{opening} a surer device may be on the other side."
-    if reason == "catching_up" and since_s < TRUST_S + GRACE_S:
+    if reason == "catching_up" and since_s is not None and since_s < TRUST_S + GRACE_S:
         return (
             f"{opening} whoever was out of touch may have missed a surer device."
             f" That usually ends within {ceil(TRUST_S + GRACE_S - since_s)} s."

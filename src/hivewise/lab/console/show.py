@@ -122,7 +122,7 @@ class Show:
             "links": list(links),
             "cut": [index_of[name] for name in self._west] if self._parted else [],
             "known": self._known(clock, weather),
-            "hours": [len(survey.offers[slot_of(world.days, h, weather)]) for h in range(24)],
+            "hours": [survey.known(slot_of(world.days, h, weather), present) for h in range(24)],
             "raining": self._raining,
             "killed": self._killed,
             "story": self._story(),
@@ -135,10 +135,15 @@ class Show:
         replies = sum(len(tally.waits_ms) for tally in self._latest)
         refused = sum(tally.refused for tally in self._latest)
         (button, at), cut_off = self._trouble, len(self._west) * self._parted
-        asleep, hubs = len(self._asleep), len(self._survey.hubs())
+        boxes = {device.name for device in self._world.devices if device.kind == "fog"}
+        # A phone that stands in for dead boxes has none of their deposits.
+        hubs = self._survey.hubs().keys()
+        asleep, keepers = len(self._asleep), len(hubs & boxes if boxes else hubs)
+        has_quorum = not boxes or 3 * len(boxes & self._cluster.running) > len(boxes)
+        since_s = None if cut_off else time.monotonic() - at
         return [
-            about_trouble(self._killed, cut_off, button == "heal", self._raining, asleep, hubs),
-            about_labels(labels, replies, None if cut_off else time.monotonic() - at, refused),
+            about_trouble(self._killed, cut_off, button == "heal", self._raining, asleep, keepers),
+            about_labels(labels, replies, since_s, refused, has_quorum),
         ]
 
     def _known(self, clock: str, weather: Weather) -> list[float] | None:
@@ -188,6 +193,7 @@ class Show:
             "length_m": sum(road.length_m for road in roads),
             "free_flow_s": sum(road.free_flow_s for road in roads),
             "trip": msgspec.structs.replace(trip, legs=[]),
+            "filled": Counter(leg.rests_on for leg in trip.legs),
             "why_degraded": about_a_route(trip),
         }
 

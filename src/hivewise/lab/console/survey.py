@@ -43,6 +43,10 @@ class Survey:
         offers = self.offers_for(context)
         return max((offer for name, offer in offers.items() if name in among), default=0.0)
 
+    def known(self, slot: int, among: set[str]) -> int:
+        """How many roads those devices have offers for."""
+        return sum(not among.isdisjoint(offers) for offers in self.offers[slot].values())
+
     async def refresh_all(self) -> None:
         """Loads are counted from now, since nobody asked anything while it was unwatched."""
         self._arrived.clear()

@@ -154,6 +154,10 @@ async function refresh() {
   const [time, weather] = [$("time").value, $("weather").value];
   const fresh = await call("state", { time, weather });
   if (fresh.seen.run !== city.run) return location.reload();
+  if (!state && fresh.raining && $("weather").value === "clear") { // the page was opened in the rain
+    $("weather").value = "rain";
+    return refresh();
+  }
   if (fresh.known) $("moment").textContent = `at ${time}, ${weather}`;
   state = { ...fresh, known: fresh.known ?? state?.known ?? [] };
   setSilent(null);

@@ -25,19 +25,21 @@ export function showFailure(question, message) {
 
 export const duration = (seconds) => (seconds < 120 ? `${Math.round(seconds)} s` : `${(seconds / 60).toFixed(1)} min`);
 
-export function showRoute({ question, trip, segments, length_m, free_flow_s, asker, wait_ms, why_degraded }) {
-  const filled = trip.from_nearby + trip.from_free_flow;
+export function showRoute({ question, trip, filled, segments, length_m, free_flow_s, asker, wait_ms, why_degraded }) {
+  const segmentsOf = (number) => number && count(number, "segment");
   show(question, {
     subject: "A route through",
     headline: `${duration(trip.seconds)} to drive`,
     label: trip.degraded ? "degraded" : "vouched for",
-    meaning: `It follows the roads that riders drive most. Devices answered for ${segments.length - filled} of its ${count(segments.length, "segment")}. ${why_degraded}`,
+    meaning: `It follows the roads that riders drive most. Devices answered for ${filled.answer ?? 0} of its ${count(segments.length, "segment")}. ${why_degraded}`,
     facts: {
       "80% of trips": `${duration(trip.low_s)} to ${duration(trip.high_s)}`,
       Length: length_m < 1000 ? `${Math.round(length_m)} m` : `${(length_m / 1000).toFixed(1)} km`,
       "On empty roads": duration(free_flow_s),
-      "From other hours": trip.from_nearby && count(trip.from_nearby, "segment"),
-      "From the map": trip.from_free_flow && count(trip.from_free_flow, "segment"),
+      "From other hours or weather": segmentsOf(filled.other_hour),
+      "From the road at any hour": segmentsOf(filled.road),
+      "From like roads": segmentsOf(filled.class),
+      "From the map": segmentsOf(filled.map),
       Wait: `${wait_ms} ms, from ${asker}`,
     },
   });
@@ -46,6 +48,7 @@ export function showRoute({ question, trip, segments, length_m, free_flow_s, ask
 export function showReply({ question, reply, answered_by, vouched_by, stops, meaning, cause, worth_a_retry, wait_ms, best, parted }, turned) {
   const answered = reply.outcome === "answer";
   const { nearby, consensus } = reply;
+  const basis = { road: "this road at any hour", class: "like roads nearby" }[nearby?.rests_on];
 
   const stop = ({ name, alias, did }) => {
     const [item, title] = [document.createElement("li"), element("b", name)];
@@ -61,12 +64,13 @@ export function showReply({ question, reply, answered_by, vouched_by, stops, mea
       : `${vouched_by ?? "A hub"} vouches that no device${parted ? " on its side of the cut" : ""} is much surer.`),
     facts: {
       "80% of trips": answered && `${reply.low_s} to ${reply.high_s} s`,
-      "Answered by": answered && `${answered_by}, from about ${count(reply.count, "trip")}`,
+      "Answered by": answered && `${answered_by}, from at least ${count(reply.count, "trip")}`,
       Confidence: answered && `${reply.confidence} (best ${parted ? "in reach" : "on offer"}: ${Math.max(best, reply.confidence)})`,
       "Best remembered": reply.best_confidence > reply.confidence && reply.best_confidence,
       "Pooled time": consensus?.experts > 1 && `${consensus.seconds} s, from ${count(consensus.experts, "device")}`,
       Repeated: !reply.deposited && reply.age_ms && `from ${reply.age_ms < 2000 ? `${reply.age_ms} ms` : `${Math.round(reply.age_ms / 1000)} s`} ago`,
-      "Nearest known": nearby && `${nearby.seconds} s at ${nearby.hour}:00, ${nearby.weather}, ${nearby.days}`,
+      Estimate: basis && `${nearby.seconds} s, going by ${basis}`,
+      "Nearest known": nearby && !basis && `${nearby.seconds} s at ${nearby.hour}:00, ${nearby.weather}, ${nearby.days}`,
       Wait: `${wait_ms} ms, ${count(stops.length - 1, "hop")}`,
     },
     stops: stops.map(stop),
