@@ -13,6 +13,8 @@ with hivewise.BlockingClient.from_config(config) as node:
     reply = node.ask(route[0], "08:10", "rain")
     if reply.outcome == "answer":
         print(f"{reply.seconds} s, says {reply.node}", "(degraded)" if reply.degraded else "")
+        if (pooled := reply.consensus) and pooled.experts > 1:  # this is what to show a rider
+            print(f"{pooled.seconds} s, say {pooled.experts} devices together")
     elif reply.nearby is not None:
         print(f"not known for rain at 8; {reply.nearby.seconds} s in {reply.nearby.weather}")
     else:

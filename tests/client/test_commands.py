@@ -101,7 +101,7 @@ async def test_status_trip_and_the_riders_commands(local):
     for line, expected in [
         ("status", "box (fog"),
         ("status --json", '"observations": 6'),
-        ("trip 1,2 08:10 rain --deadline-ms 5000", "1 of 2 legs filled from the map's free-flow"),
+        ("trip 1,2 08:10 rain --deadline-ms 5000", "1 of 2 legs filled from the map's time for"),
         ("shared", "weekday 08:00 rain"),
         ("private --add 100 0 20", "within 20.0 m"),
         ("shared", "0 contexts"),

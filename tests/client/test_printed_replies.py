@@ -13,6 +13,12 @@ from hivewise.cli.app import app
 from hivewise.cli.show import describe_reply
 
 
+def test_a_count_is_a_floor_and_vouching_is_of_confidence():
+    told = {"confidence": 0.4, "count": 6, "node": "van", "vouched_by": "fog"}
+    said = describe_reply(Reply(1, "answer", [], None, 60, 50, 70, **told))
+    assert "at least 6 observations" in said and "fog vouches that no device is much surer" in said
+
+
 def test_long_successors_are_strings_as_over_http_and_the_id_a_number(monkeypatch):
     async def ask(*_, **__):
         return Reply(2**60, "refusal", [], "retired", successors=[7, 2**60 + 1])

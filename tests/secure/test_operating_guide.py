@@ -63,8 +63,7 @@ def test_the_guide_leads_from_nothing_to_an_answer_and_through_routine_work(mach
     assert machines.ask("fog-a")["node"].startswith("~")
 
     example = re.search(r"```python\n(.*?)```", GUIDE, flags=re.S)[1]
-    settings = 'enrolment = "https://192.0.2.3:7480"\nenrolment_trust = "service/tls.pem"\n'
-    settings += 'credentials = "credentials"\ndata = "data"'
+    settings = "\n".join(re.findall(r'`(\w+ = ".*?")`', machines.unread["Enrol a rider's phone"]))
     machines.run("admin", f"echo '{settings}' > app.toml; python -c {shlex.quote(example)}")
     assert re.search("valid .* d-81f3", machines.run("enrol", show))
 

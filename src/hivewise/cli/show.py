@@ -11,7 +11,7 @@ _RESTS_ON: Final = {
     "other_hour": "another hour or weather",
     "road": "the road at any hour",
     "class": "like roads in its zone",
-    "map": "the map's free-flow time",
+    "map": "the map's time for that hour",
 }
 
 
@@ -27,14 +27,14 @@ def describe_reply(reply: Reply) -> str:
         lines = [
             _times(reply.seconds, reply.low_s, reply.high_s),
             f"  from {_who(reply.node)}, confidence {reply.confidence:.2f}, "
-            f"about {reply.count} observations, model version {reply.model_version}{repeated}",
+            f"at least {reply.count} observations, model version {reply.model_version}{repeated}",
         ]
         if reply.deposited:
             lines.append("  a keeper answered for that phone, which had deposited this answer")
         if reply.degraded:
             lines.append(f"  degraded ({why})")
         elif reply.vouched_by:
-            lines.append(f"  {_who(reply.vouched_by)} vouches that it is within 10% of the best")
+            lines.append(f"  {_who(reply.vouched_by)} vouches that no device is much surer")
         if reply.best_confidence is not None:
             lines.append(f"  the best confidence known for it is {reply.best_confidence:.2f}")
         if (pooled := reply.consensus) is not None and pooled.experts > 1:
