@@ -178,7 +178,7 @@ CLAUSES: dict[str, tuple[type, Without, Size]] = {
         MOVED,
     ),
     "a box that started late counts as blank": (
-        Pasts, Without("as_heir = intact_from = min(", "as_heir = min("), DOUBLED,
+        Pasts, Without("as_heir if hears_all else intact_from", "intact_from"), DOUBLED,
     ),
     "a box that is installed again is told so": (Pasts, Without(step="met"), REINSTALLED),
     "a zone is not new for being new to a wiped disk": (Pasts, Without(step="edition"), EDITION),

@@ -174,7 +174,7 @@ class Pasts:
             standing.merged_former(hearing, n, disk.sound_until)
             if disk.given_up or not disk.sound:
                 claims = disk.intact_from, disk.fresh_from, (s.loss, disk.named), disk.used_by
-                standing.merged_blank(hearing, box.now, n, *claims)
+                standing.merged_blank(hearing, box.now, n, *claims, len(disks) == len(s.disks))
         lists = list(self.lists.items())[: s.number]
         since = min(
             [d.whole_list or 1 for d in disks.values() if d.sound or d.sound_until], default=1
