@@ -8,7 +8,7 @@
 
 **Cause.** The keeper copied and compared all the marks to find the new one, and the file had only one way to be written.
 
-**Fix.** The keeper asks for the marks beyond those that it has. A new list is appended to `revocations-added`, with its length and a checksum.
+**Fix.** The keeper asks for the marks beyond those that it has. A new list of the service's is appended to `revocations-added`, with its length and a checksum.
 The two files are joined at a start, when a series expires, and when the second is an eighth of the first.
 With a million keys and 750 sessions the script gives 1.0 ms to accept a list, and 0.08 ms for the keeper. The script also times the whole file, which is no longer written for one key.
 

@@ -158,6 +158,8 @@ def test_both_halves_label_while_listed_hubs_speak_another_protocol():
     assert town.says("f0")[1] == town.says("f5")[1] == "catching_up"
     assert town.status("f5").gauges["other_protocols"] == 3
     assert town.devices["f5"].router.role.mesh.of_other_protocol.bit_count() == 3, "for `fleet`"
+    boards = [town.devices[name].router.role.board for name in town.all_boxes]
+    assert not any(board.notices.is_sure() for board in boards), "the other half may have some"
 
 
 def test_boxes_label_until_the_last_box_with_another_wire_version_is_switched_off():

@@ -110,6 +110,13 @@ def test_news_ends_the_sessions_and_is_then_announced(network, authority, phone,
     assert seen == [1, 1]
 
 
+def test_the_authoritys_own_lists_go_in_the_file_that_it_is_recovered_from(authority, box, phone):
+    known, files = knowing(box), []
+    known.on_added, known.on_unsaved = files.append, lambda: files.append(known.save())
+    assert known.accept(signed_lists(authority.revoke("phone"))[0].der)
+    assert files == [known.save()]
+
+
 def test_a_revocation_that_was_only_heard_outlasts_a_restart(network, authority, phone, fog):
     fog.wire.revocations.accept(signed_lists(authority.revoke("phone"))[0].der)
     fog = network.restart(fog)

@@ -53,7 +53,8 @@ class Notices:
 
     def is_sure(self) -> bool:
         """Whether it has every notice that has had a receipt."""
-        return self._serves and self._spreading.is_level() and not self._is_in_doubt
+        has_all = self._spreading.is_level() and not self._spreading.is_among_strangers()
+        return self._serves and has_all and not self._is_in_doubt
 
     def listing(self) -> Iterator[list[RoadNotice]]:
         """Those in force, order by order. One on a road that the map lacks has no effect."""

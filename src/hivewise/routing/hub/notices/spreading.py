@@ -67,6 +67,10 @@ class Spreading:
     def is_level(self) -> bool:
         return self._level_in is self._hearing.spell and self._level_in.lasts(self._agenda.now)
 
+    def is_among_strangers(self) -> bool:
+        """Boxes of another protocol may have notices that none can pull."""
+        return bool(self._members.of_other_protocol)
+
     def serves(self) -> bool:
         """As with deposits, never on the word of its disk alone, nor for long without a quorum."""
         return self._agenda.now < self._level_at + SERVE_S
