@@ -102,6 +102,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [exporting-speeds](exporting-speeds.md) | Exporting speeds | |
 | [matching](matching.md) | Matching GPS on the device | |
 | [misleading-rides](misleading-rides.md) | Stops off the road, roads alongside and fixes in bursts | |
+| [doubted-passes](doubted-passes.md) | Legs that may be no traffic are kept, and label their road | |
 | [second-test-of-rides](second-test-of-rides.md) | Other ways into the faults of rides, hold-back and lost registers | |
 | [openstreetmap](openstreetmap.md) | Segments from OpenStreetMap | |
 | **The model** | | |
@@ -122,6 +123,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [news](news.md) | Three newer riders against a road's veterans | |
 | [now](now.md) | A road's present time, from fog boxes, buses and vehicles' units | |
 | [transit](transit.md) | Buses and trams | |
+| [transit-chains](transit-chains.md) | A bus is timed along a chain of clear fixes, which a rest or a detour ends | |
 | [notices](notices.md) | Closed and slow roads, as one record for each | In part, by notices-at-every-box |
 | [recency](recency.md) | Who is newer, and one judge of it | |
 | [checked-result](checked-result.md) | Checking what each day and turn is served | |
@@ -135,6 +137,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [restores](restores.md) | Controls after a restore or a new map | |
 | [journeys](journeys.md) | Journeys with gaps, and journeys under way | |
 | [erases](erases.md) | Erases in slices, and by permanent ids | |
+| [exact-erases](exact-erases.md) | Each erased row is marked with its own road, and an erase with no room keeps only its period | |
 | [one-journey](one-journey.md) | One definition of a journey | |
 | **The node** | | |
 | [store](store.md) | The store, and controls that fail closed | In part, by losses and restores |
@@ -192,6 +195,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [fleet](fleet.md) | One view of the fleet, and one token for every box | |
 | [late-starts](late-starts.md) | Wiped phones that were ready late | |
 | [enrolment-service](enrolment-service.md) | A key that can sign only phones | |
+| [gaps-in-the-register](gaps-in-the-register.md) | The service finds a gap in its register by counts, so no clock has a say | |
 | [address-families](address-families.md) | Phones on IPv6, and sockets that the system takes back | |
 | [tcp](tcp.md) | Phones whose network blocks UDP, and apps with no Python | |
 | [short-runs](short-runs.md) | `sync`, and a sleep with no file lock | |

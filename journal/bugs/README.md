@@ -900,9 +900,13 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [3109](3109-list-shows-a-cleared-notice.md) | `--list` shows a cleared notice just after a keeper returns | fixed |
 | [3110](3110-late-repeat-for-a-low-hop-limit.md) | With a hop limit of 1, a cleared notice is served after its receipt | fixed |
 | [3111](3111-own-answer-with-a-notice.md) | A rider's own answer on a road with a notice lacks `best_confidence` | fixed |
-| [3112](3112-a-list-before-its-boxes-strands-zones.md) | A list that comes before its boxes strands zones | fixed |
+| [3112](3112-a-list-before-its-boxes-strands-zones.md) | A list that comes before its boxes strands zones | partly fixed |
 | [3113](3113-a-loss-reaches-zones-that-only-wait.md) | `ca lost` reaches zones that are only waiting | fixed |
 | [3114](3114-full-disks-lose-a-receipted-deposit.md) | Full disks and a power cut lose a deposit that had its receipt | fixed |
+| [3115](3115-replaced-map-withdraws-deposits.md) | An update that replaced a read-only map made a phone withdraw good deposits | fixed |
+| [3116](3116-map-copied-over-breaks-the-node.md) | A map that was copied over a read-only one broke the node | fixed |
+| [3117](3117-new-register-loses-newer-roads.md) | After a new register, nodes refused the roads that were added since they enrolled | fixed |
+| [3118](3118-updated-extract-is-no-new-register.md) | An OpenStreetMap map that had had one update could not become a new register | fixed |
 | [3119](3119-first-boxes-of-a-network-of-phones.md) | The given step does not end the labels of a phone network's first boxes | fixed |
 | [3120](3120-a-box-names-no-retired-box.md) | A box that waits for retired boxes names none | fixed |
 | [3121](3121-one-silence-chose-tcp-for-all.md) | With `tcp_port`, a short outage leaves a phone offline for good | fixed |
@@ -927,6 +931,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [3140](3140-store-anew-ignored-beside-a-null.md) | `if_erased` is ignored beside a null | fixed |
 | [3141](3141-another-export-of-an-erased-ride.md) | Another export of an erased ride is stored again | fixed |
 | [3142](3142-erase-fills-the-disk.md) | An erase fills the disk, and never ends | fixed |
+| [3143](3143-erase-on-an-old-phone.md) | One erase on an old phone takes all its answers off the network | fixed |
 | [3144](3144-erased-places-stay-in-the-ledger.md) | After an erase of everything, a phone's disk still names where it was | fixed |
 | [3145](3145-kill-in-an-erase-of-everything.md) | A kill during an erase of everything leaves its hashes for good | fixed |
 | [3146](3146-clock-once-ahead-keeps-hashes.md) | One trip with a wrong clock keeps an erase's hashes for a year | fixed |
@@ -951,9 +956,15 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [3165](3165-third-saturday.md) | A rider with three to five Saturdays lifted Sunday's label | fixed |
 | [3166](3166-day-one-trip-from-turn.md) | A day's answer was one trip from a turn's | fixed |
 | [3167](3167-fixed-today.md) | With `today` set, an answer had the real weekday's figures | fixed |
+| [3168](3168-slow-street-keeps-quick-days.md) | A street of 20 km/h keeps only its quick days | fixed |
+| [3169](3169-toll-plaza-keeps-no-queue.md) | A toll plaza keeps only those who do not queue | fixed |
+| [3170](3170-quick-recorder-taken-for-a-batch.md) | A quick recorder's true times are rewritten as a batch | fixed |
 | [3171](3171-rest-is-stored-as-travel-time.md) | `feed` stores a timetabled rest as travel time | fixed |
 | [3172](3172-arrivals-count-a-rest-that-is-over.md) | `arrivals` counts a rest that is over | fixed |
 | [3173](3173-spur-is-timed-far-too-fast.md) | A street that a line drives there and back is timed far too fast | fixed |
+| [3174](3174-guessed-fixes-hide-a-jam.md) | A navigator's guessed fixes hide a jam in a tunnel | fixed |
+| [3175](3175-line-in-parts.md) | A line whose parts do not meet is driven to and fro | fixed |
+| [3176](3176-rounded-longitudes.md) | Rounded longitudes move waits to the next road | fixed |
 | [3177](3177-changed-hops-are-never-timed.md) | After a new timetable or edition, changed hops are never timed | fixed |
 | [3178](3178-late-bus-on-a-spur-is-taken-to-have-passed.md) | `arrivals` takes a late bus on a spur to have passed | fixed |
 | [3179](3179-feed-stores-rows-twice.md) | `feed` stores rows twice, after a revised timetable or a killed box | fixed |
@@ -962,6 +973,12 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [3182](3182-station-has-no-arrivals.md) | A station has no arrivals | fixed |
 | [3183](3183-gtfs-zip-gives-a-traceback.md) | The GTFS reference's own sample gives a traceback | fixed |
 | [3184](3184-second-feed-of-one-server-is-refused.md) | A second feed from one server is refused | fixed |
+| [3185](3185-restarted-boxes-miss-a-restored-service.md) | A restored service went unnoticed once the boxes had restarted | fixed |
+| [3186](3186-service-clock-put-back.md) | The service refused enrolment for good after its clock was put back | fixed |
+| [3187](3187-refilled-copy-refuses.md) | A refilled copy of the service refused while the other was down | fixed |
+| [3188](3188-typescript-totals-only-stays-on-a-bad-box.md) | With `totals_only`, the TypeScript client stays on a box that refuses every leg | fixed |
+| [3189](3189-typescript-stays-on-a-box-with-a-wrong-clock.md) | The TypeScript client throws for ever at a box whose clock is ahead | fixed |
+| [3190](3190-typescript-ask-refuses-explain.md) | The TypeScript `ask` throws for `explain` | fixed |
 | [3191](3191-outvoted-time-on-a-long-route.md) | With live experts too busy for opinions, an outvoted time is vouched for | fixed |
 | [3192](3192-lending-floods-the-links.md) | Lending a hot zone floods the links between boxes | fixed |
 | [3193](3193-route-over-popular-roads.md) | A route over roads with 1,500 depositors stalls its keeper | fixed |
@@ -977,17 +994,42 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [3206](3206-unsettled-before-init.md) | A box that has waited 130 s for `init` calls itself unsettled | fixed |
 | [3207](3207-boxes-that-share-a-core-serve-doomed-questions.md) | Boxes that share a core serve questions that cannot return in time | open |
 | [3208](3208-a-new-networks-first-seconds.md) | A new network misses many questions in its first 10 s | open |
+| [3210](3210-the-console-said-ten-false-things.md) | The console said ten false or confusing things | fixed |
+| [3211](3211-false-statements-in-the-manual.md) | The guide's sample for a phone failed, and other statements were false | partly fixed |
+| [3212](3212-going-back-a-release-drops-deposits.md) | Going back a release drops every deposit, with no warning | partly fixed |
 | [3300](3300-large-record-is-filed-in-one-turn.md) | A large record is filed in one turn | open |
 | [3320](3320-notice-does-not-follow-a-split.md) | A notice does not follow its road through a split or a join | fixed |
 | [3340](3340-an-erase-sends-the-whole-zone.md) | An erase of one road waits for its zone's whole record to cross the link | open |
 | [3380](3380-mixed-roads-still-wrong.md) | A few roads that mix a change with days or turns get a wrong time | open |
 | [3381](3381-turn-returns-near-old-figures.md) | A turn's trips can return to within a step of an older figure's | open |
 | [3382](3382-coarse-routes-too-wide.md) | A route on coarse answers is too wide where its roads' waits have nothing in common | open |
+| [3400](3400-slow-keeper-disks-give-late-receipts.md) | Keepers whose fsync takes 1.2 s give receipts after 17 to 25 s | fixed |
 | [3401](3401-erased-live-answer-is-pooled-after-its-receipt.md) | A live device's erased answer is served and pooled after the erase's receipt | fixed |
+| [3402](3402-two-notices-outbid-each-other.md) | Among over 40 boxes, two notices for one road outbid each other | fixed |
+| [3403](3403-typescript-stays-on-a-suspended-box.md) | A busy TypeScript client never leaves a suspended or revoked box | fixed |
+| [3404](3404-blocking-client-is-late-with-many-threads.md) | With many threads, `BlockingClient.ask_many` is late and answers nothing | fixed |
+| [3405](3405-stop-during-sync-locks-the-app-out.md) | An embedded node that is stopped during `sync` can never be started again | fixed |
+| [3406](3406-erase-behind-uploads.md) | An erase behind large calls is late, or withdraws all of a box's answers | open |
+| [3407](3407-large-store-starts-late.md) | A box with a million observations takes 9 s to start | open |
+| [3408](3408-trace-in-whole-minutes.md) | A trace that was saved in whole minutes is stored with wrong times | fixed |
 | [3409](3409-feed-ends-at-a-full-disk.md) | `hivewise feed URL` dies when the box's disk is full for a moment | fixed |
+| [3410](3410-damaged-gzip-stores-false-rows.md) | A damaged gzip log leaves false rows in the store | fixed |
 | [3411](3411-new-calendar-vouches-for-old-figures.md) | After a calendar edition, a phone's short run takes the label off its old figures | fixed |
 | [3412](3412-restored-store-loses-rows.md) | Putting back a copy of a large store deletes rows that nobody erased | fixed |
 | [3420](3420-another-export-after-an-erase-of-everything.md) | In the week after an erase of everything, another export of a ride is stored | open |
+| [3440](3440-jam-in-a-gap-is-dropped.md) | A junction in an underpass is timed only on quick days | fixed |
+| [3441](3441-guesses-that-never-get-ahead.md) | A navigator's guesses that end short of a tunnel's mouth are believed | open |
+| [3460](3460-replaced-mount-loses-the-edition.md) | A replaced map on a read-only mount costs a phone its edition for a while | open |
+| [3461](3461-rolled-back-copy-hides-rows.md) | A copy never read what a rolled-back copy enrolled with its clock behind | fixed |
 | [3480](3480-undated-bus-that-stands-loses-its-pass.md) | With undated positions, a bus that stands for 400 s loses that pass | fixed |
 | [3500](3500-only-one-volunteer-retells-a-change.md) | A change made while the boxes are away is lost with the one volunteer that took it | fixed |
 | [3501](3501-an-entry-awaits-a-backlog-that-has-left-it.md) | An entry goes on awaiting a backlog that has moved to another | fixed |
+| [3502](3502-first-notice-costs-every-deposit.md) | If a network's first notice is cut short, every box distrusts its disk | fixed |
+| [3503](3503-cleared-closure-returns-with-its-road.md) | A cleared closure returns when an edition brings its road back | fixed |
+| [3504](3504-new-register-opens-a-split-road.md) | A new register opens a closed road that had been split | fixed |
+| [3505](3505-an-upgraded-box-is-sure-of-no-notices.md) | Part of the way through the upgrade, a box is sure that no road is closed | fixed |
+| [3506](3506-a-recovered-authority-forgets-revocations.md) | An authority that is recovered by the guide forgets the latest revocations | fixed |
+| [3510](3510-pleas-miss-the-only-hub-in-reach.md) | A phone with few tickets seldom pleads with the one hub in its reach | fixed |
+| [3511](3511-a-phone-rests-on-a-volunteer-that-has-just-retired.md) | A phone rests with a volunteer that has just retired as its entry | fixed |
+| [3512](3512-a-woken-phone-asks-by-a-dead-link.md) | A phone that wakes sends its question by a link that it has just found dead | fixed |
+| [3513](3513-the-embedded-wheel-lacks-a-module.md) | The embedded wheel lacks a module of the links | fixed |
