@@ -8,7 +8,9 @@ import sqlite3
 import time
 from contextlib import AsyncExitStack, closing
 
+import msgspec
 import pytest
+from aiohttp import web
 from aiohttp.test_utils import TestClient, TestServer
 
 from hivewise.enrolment import register, server
@@ -178,3 +180,47 @@ async def test_a_register_and_a_box_s_mark_of_0_9_0_count_as_they_did(city, copi
     for copy in own, other:
         await copy.called.box_visits()
         assert await copy.refuses() == bool(loss)
+
+
+def edit(copy, *statements):
+    with closing(sqlite3.connect(copy.folder / "enrolled.db")) as db, db:
+        for statement in statements:
+            db.execute(*statement)
+
+
+@pytest.mark.parametrize("has_lost", [False, True])
+async def test_rows_count_that_0_9_0_wrote_after_an_upgrade_was_undone(city, copies, has_lost):
+    own = copies[0]
+    assert await own.called.enrol(Install("van", new_key()))
+    id, row = own.service._register.id, own.service._register.latest() + 5
+    await own.start(lambda: edit(own, ("UPDATE phones SET id = ?", (row,))))
+    assert await own.called.enrol(Install("newcomer", new_key()), first=True)
+    city.read_to = {f"phones of {Orders(own.folder).own_mark:x} in {id}": row + has_lost}
+    await own.called.box_visits()
+    assert await own.refuses() == has_lost
+
+
+@pytest.mark.parametrize("has_read", [True, False])
+async def test_a_copy_refills_from_one_of_0_9_0_that_has_its_phones(city, copies, has_read):
+    own, read_to, rows = copies[0], {}, {}
+
+    async def signed(request):
+        """As 0.9.0 answers."""
+        wanted = {k.split(" in ")[1]: n for k, n in (await request.json()).items() if " in " in k}
+        headers = {server._HAS_GAPS: "yes"} if register.beyond(wanted, read_to) else {}
+        phones = [register.Phone(*row[:4], n) for n, row in enumerate(rows.values(), 1)]
+        return web.Response(body=msgspec.json.encode(("old", phones)), headers=headers)
+
+    for name in "early", "late":
+        assert await own.called.enrol(Install(name, new_key()))
+        for _ in range(4 * (has_read or name == "early")):
+            copy, phones = own.service._page(own.service._issuer, read_to)
+            read_to |= {copy: phones[-1].id} if phones else {}
+            rows |= {phone.key: phone for phone in phones}
+    await own.called.box_visits()
+    await own.start(own.wipe_file)
+    await own.called.box_visits()
+    (app := web.Application()).router.add_post("/v1/signed", signed)
+    async with TestClient(TestServer(app)) as old:
+        await own.service._follow(old.session, str(old.make_url("")), lambda: True)
+    assert len(own.enrolled()) == 1 + has_read and await own.refuses() != has_read

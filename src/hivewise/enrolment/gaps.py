@@ -62,6 +62,10 @@ class Gaps:
     def is_news(self, marks: Marks) -> bool:
         return bool(marks and beyond(self.lacking(marks), self.missing()))
 
+    def wanted(self) -> dict[str, int]:
+        """What it lacks, as a copy of 0.9.0 reads it. That one says if it lacks any of them too."""
+        return {self._prefixes[1] + run: count for run, count in self.missing().items()}
+
     def without_own(self, repeated: dict[str, int]) -> dict[str, int]:
         """What `hear` would write nothing for."""
         return {key: n for key, n in repeated.items() if not key.startswith(self._prefixes)}

@@ -29,6 +29,8 @@ MISSING: Final = "missing"
 """The marks that it has heard of, and did not have then."""
 _RUNS: Final = "runs"
 """The last row of each of the latest runs that wrote phones. That of the last is not yet known."""
+_WRITTEN: Final = "written"
+"""The last row that has been counted in the marks. One that is put back on 0.9.0 adds more."""
 _MOST_RUNS: Final = 64
 PAGE: Final = 200
 KEYS_PAGE: Final = 100 * LIST_ENTRIES
@@ -119,19 +121,26 @@ class Register:
     def latest(self) -> int:
         return int(self._db.execute("SELECT ifnull(max(id), 0) FROM phones").fetchone()[0])
 
+    @property
+    def _is_counted(self) -> bool:
+        return self.noted(_MARKS) is not None and self.noted(_WRITTEN) == b"%d" % self.latest()
+
     def marks(self) -> Marks:
         """The enrolments that it has. Those that it got last come last."""
-        if self.noted(_MARKS) is not None:
-            return self.numbers(_MARKS)
+        had, latest = self.numbers(_MARKS), self.latest()
+        if self._is_counted:
+            return had
         # Up to 0.9.0 a mark named a register and a row. This file may be a copy of that register's.
-        own = {id: self.latest() for (id,) in self._db.execute("SELECT id FROM own")}
-        had = beyond(own, dict.fromkeys(self.numbers(MISSING), self.latest()))
-        return had | beyond(self.read_to(), had)
+        had |= beyond(self.read_to(), had)
+        lost = beyond(self.numbers(MISSING), had)
+        own = {id: latest for (id,) in self._db.execute("SELECT id FROM own") if id not in lost}
+        return had | beyond(own, had)
 
     def add_marks(self, marks: Marks) -> None:
         self.begin()
         new = beyond(marks, had := self.marks())
         self.note_numbers(_MARKS, {run: had[run] for run in had if run not in new} | new)
+        self.note(_WRITTEN, b"%d" % self.latest())
 
     def enrol(self, phone: Phone) -> None:
         self.keep(phone)
@@ -171,12 +180,14 @@ class Register:
 
     def keep(self, phone: Phone) -> None:
         self.begin()
-        if (last := str(self.last_run)) != self._run:
+        if not self._is_counted:
             self.add_marks({})  # those of 0.9.0's rows, before there are others
+        if (last := str(self.last_run)) != self._run:
             runs = self.numbers(_RUNS) | {last: self.latest()}
             runs.pop(self._run, None)
             self.note_numbers(_RUNS, dict([*runs.items(), (self._run, 0)][-_MOST_RUNS:]))
         self._write("phones", name_in(name_mark(phone.name)), *phone[:4])
+        self.note(_WRITTEN, b"%d" % self.latest())
 
     def names_with_several_keys(self) -> list[str]:
         query = "SELECT name FROM phones GROUP BY name HAVING count(*) > 1"

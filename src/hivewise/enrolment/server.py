@@ -48,6 +48,8 @@ _RUN_OF: Final = "run of "
 """Keys in a copy's request, beside how far it has read. A copy of 0.9.0 passes over them."""
 _LAG_S: Final = 2.0
 """A hub may bring word of an enrolment at another copy so much sooner than that copy does."""
+_MARKS_FOR_OLD_COPIES: Final = 32
+"""As many as a hub can repeat."""
 _HEAD_START_S: Final = 3.0
 _LOOK_S: Final = 0.5
 """How often it looks at its files, and asks each other copy for news."""
@@ -294,10 +296,16 @@ class Service:
     def _page(self, issuer: Issuer, read_to: dict[str, int]) -> _Page | tuple[str, list[Phone]]:
         register = self._register
         row = read_to.get(register.id, 0)
+        marks = register.marks()  # before the phones, since another process may add to both
         if _WANTS_MARKS not in read_to:
             issuer.gaps.hear(read_to)
+            # A copy of 0.9.0 keeps only the last row of each page, under the page's name. So once
+            # it has every phone, it is given the last again with each mark in the place of those.
+            untold = beyond(dict(list(marks.items())[-_MARKS_FOR_OLD_COPIES:]), read_to)
+            if untold and row and row == register.latest():
+                name, count = untold.popitem()
+                return name, [register.after(row - 1)[0]._replace(id=count)]
             return register.id, register.after(row)
-        marks = register.marks()  # before the phones, since another process may add to both
         run, missing = register.last_run, issuer.gaps.missing()
         phones = register.after(register.kept_of(row, read_to.get(_RUN_OF + register.id, 0)))
         return _Page(register.id, phones, run, marks, missing, register.was_emptied)
@@ -309,6 +317,7 @@ class Service:
         register, gaps = self._register, self._issuer.gaps
         while True:
             read_to = register.read_to() | register.numbers(_RUN_OF) | {_WANTS_MARKS: 1}
+            wanted, read_to = gaps.missing(), read_to | gaps.wanted()
             async with session.post(
                 f"{url}/v1/signed", json=read_to, headers=headers, ssl=trust()
             ) as reply:
@@ -317,7 +326,7 @@ class Service:
             if page.was_emptied is None:  # it is of 0.9.0, whose marks name its rows
                 page.was_emptied = _HAS_GAPS in reply.headers
                 row = page.phones[-1].id if page.phones else read_to.get(page.copy, 0)
-                page.marks = {page.copy: row}
+                page.marks = ({} if page.was_emptied else wanted) | {page.copy: row}
             is_news = beyond(page.marks, register.marks()) or gaps.is_news(page.missing)
             if page.phones or is_news or register.was_emptied:
                 await self._durably(partial(self._take_page, page))
