@@ -31,3 +31,11 @@ def test_an_id_that_its_map_lacks_is_the_network_s_only_if_the_two_number_alike(
     for road in renumbered:
         assert ids.permanent(road.segment) == road.segment + 10**6
     assert drawn_map(ids) is (own if renumbered else city)
+
+
+def test_a_csv_with_a_road_that_has_closed_still_names_newer_roads():
+    added, closed = ROADS[0], ROADS[-1]
+    own = CityMap(ROADS[1:])
+    own.is_csv = True
+    ids = AppIds(own, CityMap(ROADS[:-1]))
+    assert ids.is_open(added.segment) and not ids.is_open(closed.segment)

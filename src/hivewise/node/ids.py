@@ -48,9 +48,10 @@ class Table(msgspec.Struct, frozen=True):
         return cls(renamed, lost)
 
     def keeps_ids_of(self, own: CityMap) -> bool:
-        """A CSV that differs in any road has ids of its own, which it may add to."""
-        others = len(self.lost) + len(self.renamed)
-        return not others if own.is_csv else 2 * others < len(own.segments)
+        """A CSV that names any open road otherwise has ids of its own, which it may add to."""
+        if own.is_csv and (self.renamed or any(self.lost.values())):
+            return False
+        return 2 * (len(self.lost) + len(self.renamed)) < len(own.segments)
 
 
 class AppIds:
