@@ -19,7 +19,7 @@ ROADS = [Segment(n, n, n + 1, 100 * n, 0, 120, 9) for n in range(40)]
 CITY = CityMap(ROADS)
 
 
-async def asked(trips, hours):
+async def asked(trips, hours, date=MONDAY):
     """A route of 40 roads at each of the hours. `trips` are a box's roads, hours and seconds."""
     samples = [
         (context_of(road, slot_of("weekday", hour, "clear")), day, s, True, False, None)
@@ -27,7 +27,7 @@ async def asked(trips, hours):
         for day in [MONDAY.toordinal() - 3 - hour % 5]
     ]
     oracle = CoarseOracle(CITY, [(Model.from_history(samples, MONDAY, roads=CITY.segments), True)])
-    times = [dt.datetime.combine(MONDAY, dt.time(hour, 20)) for hour in hours]
+    times = [dt.datetime.combine(date, dt.time(hour, 20)) for hour in hours]
     return [await ask_trip(ROADS, t, "clear", oracle.with_coarse, marks_stops=True) for t in times]
 
 
@@ -67,6 +67,13 @@ async def test_a_jam_in_busy_hours_slows_neither_its_road_nor_like_ones_at_night
     assert max(leg.seconds for leg in night.legs) < 1.3 * 9
     usual_s = 9 * pace_of(slot_of("weekday", hours[0], "clear"))
     assert min(leg.seconds for leg in busy.legs[::2]) > 2 * usual_s
+
+
+@pytest.mark.parametrize("hour", [8, 12, 18])
+async def test_a_weekday_s_jam_slows_no_road_at_dawn_on_sunday(hour):
+    trips = [(road, hour, 45) for road in range(0, 40, 2)]
+    [dawn] = await asked(trips, [6], MONDAY + dt.timedelta(6))
+    assert max(leg.seconds for leg in dawn.legs) < 1.3 * 1.2 * 9
 
 
 async def test_a_road_that_is_slow_at_night_too_stays_so():

@@ -12,7 +12,7 @@ from hivewise.model.citymap import Segment
 from hivewise.model.confidence import NORMAL_90
 from hivewise.model.context import DAY_PACE, NIGHT_PACE, mode_of, slot_of
 from hivewise.model.estimate import MOST_LULL, Stops
-from hivewise.model.paces import OWN_KMH, pace_of, paces_of, unhindered_s
+from hivewise.model.paces import OWN_KMH, pace_of, paces_of, traffic_of, unhindered_s
 from hivewise.model.posterior import STEP
 from hivewise.model.shrinking import shrunk
 from hivewise.model.sifting import ORDINARY_WAIT_S
@@ -202,7 +202,7 @@ def guess_of(road: Segment, slot: int, coarse: Coarse, known: KnownLegs) -> Time
 
 def _in_slot(pace: float, busy: float, slot: int) -> float:
     """A pace from hours that are so `busy`, as far as it holds in a slot that may be quieter."""
-    quieter = min(max(math.log(busy / paces_of(slot)[0]) / _QUIETER, 0.0), 1.0)
+    quieter = min(max(math.log(busy / traffic_of(slot)) / _QUIETER, 0.0), 1.0)
     return pace / math.exp(quieter * max(math.log(pace) - _SLOW_AT_ANY_HOUR, 0.0))
 
 
@@ -286,8 +286,8 @@ def _moved(seconds: float, source: int, slot: int, guess_s: float, coarse: Coars
         busy, was_busy = busy * coarse.hour_pace, was_busy * coarse.nearby_hour_pace
     if coarse is not _NOTHING and min(guess_s, seconds) > 0:
         guess_s *= coarse.hour_pace or 1.0
-        return guess_s * _in_slot(seconds * busy / was_busy / guess_s, paces_of(source)[0], slot)
-    if was_busy <= busy:
+        return guess_s * _in_slot(seconds * busy / was_busy / guess_s, traffic_of(source), slot)
+    if traffic_of(source) <= traffic_of(slot):
         return seconds * busy / was_busy
     return None if 0 < guess_s < seconds else seconds
 
@@ -297,7 +297,7 @@ def _may_be_rush(stops: Stops, source: int, slot: int) -> bool:
 
     A light that stops fewer than half of the trips, or a ferry, is there at any hour.
     """
-    if paces_of(source)[0] <= paces_of(slot)[0]:
+    if traffic_of(source) <= traffic_of(slot):
         return False
     if stops.wait_s > max(ORDINARY_WAIT_S, _FERRY * stops.moving_s):
         return False

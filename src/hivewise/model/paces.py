@@ -6,6 +6,7 @@ from typing import Final
 
 from hivewise.model.citymap import Segment
 from hivewise.model.context import (
+    NIGHT_PACE,
     RUSH_PACE,
     SLOTS_A_MODE,
     TRANSIT,
@@ -21,6 +22,7 @@ OWN_KMH: Final = {"bike": 16.0, "walk": 4.8}
 """Likewise, for the modes that go at their own pace whatever the traffic and the weather."""
 BUS_PACE: Final = 1.4
 """Times a car's, for the stops of a bus or tram."""
+_WEEKEND_WAKES: Final = 9
 MOST_BUSY: Final = round(100 * log(RUSH_PACE))
 """The most that `busy_of` gives."""
 
@@ -43,8 +45,15 @@ def pace_of(slot: int) -> float:
 
 
 def busy_of(slot: int) -> int:
-    """What the rule of thumb adds for the hour, in hundredths of log time. It is 0 at night."""
-    return round(100 * log(paces_of(slot)[0]))
+    """`traffic_of`, in hundredths of log time. It is 0 at night."""
+    return round(100 * log(traffic_of(slot)))
+
+
+@cache
+def traffic_of(slot: int) -> float:
+    """What the hour multiplies a time by, except that a weekend's dawn has no jams, as a night."""
+    days, hour, _ = describe_slot(slot)
+    return NIGHT_PACE if days == "weekend" and hour < _WEEKEND_WAKES else paces_of(slot)[0]
 
 
 @cache
