@@ -19,7 +19,7 @@ Only the chosen options were run, but for the last table's second row.
 | | **Pass it over** | Chosen. The clear fixes on both sides still bound the time. |
 | The stop that the feed names | Believe it | A feed that is stuck, or one stop behind, would move the bus. |
 | | **Weigh it among the passes** | Chosen. |
-| Rows that 0.9.0 fed | Ask the store for them | No call lists rows by id. |
+| Rows that 0.9.0 fed | Ask the store for them | Added later, since the old ids alone [doubled rows](bugs/3560-files-of-090-are-doubled.md). |
 | | **Keep the old ids for the time before the upgrade** | Chosen. The feeds' files say when that was. |
 
 ## What it does

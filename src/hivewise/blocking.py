@@ -301,6 +301,7 @@ class BlockingClient:
     observe = _blocking(Client.observe)
     ride = _blocking(Client.ride)
     _observe_itemized = _blocking(Client._observe_itemized)
+    _fed_ids = _blocking(Client._fed_ids)
     _unnamed_rows = _blocking(Client._unnamed_rows)
     _exchange = _blocking(Client._exchange)
     status = _blocking(Client.status)

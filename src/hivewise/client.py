@@ -191,6 +191,9 @@ class Client(AskingClient[CallLine]):
     async def _unnamed_rows(self, period: Period) -> int:
         return await self._call("POST", "unnamed-rows", int, period, timeout_s=_WHOLE_STORE_S)
 
+    async def _fed_ids(self, stems: list[str]) -> list[str]:
+        return await self._call("POST", "fed-ids", list[str], stems, timeout_s=_WHOLE_STORE_S)
+
     async def status(self) -> Status:
         return await self._call("GET", "status", Status, timeout_s=5)
 

@@ -29,6 +29,7 @@ from tests.rides.grid import ZIGZAG, drive, grid
 ONE = {"segment": 2, "time": "2027-01-04T08:10:00", "weather": "rain", "seconds": 61.5, "id": "a"}
 BODIES = {
     "unnamed_rows": {"since": "2027-01-04T08:00:00"},
+    "fed_ids": ["a-2"],
     "ask_many": {"questions": [{"segment": 1, "time": "08:10", "weather": "rain"}]},
     "notify": {"event": "woke"},
     "give_notice": {"segments": [3], "until": "18:00", "factor": 2},

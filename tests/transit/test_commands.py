@@ -9,11 +9,14 @@ import shlex
 import subprocess
 import sys
 import time
+from itertools import cycle
+from math import inf
 from pathlib import Path
 
 import pytest
 from aiohttp import web
 from google.transit.gtfs_realtime_pb2 import FeedMessage
+from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from bench.rides.buses import encoded
@@ -21,8 +24,12 @@ from hivewise.cli import transit
 from hivewise.cli.app import app
 from hivewise.maps.publishing import publish
 from hivewise.maps.sources import open_map
+from hivewise.node.config import load_config
 from hivewise.transit import feeding
+from hivewise.transit.courses import Courses
+from hivewise.transit.gtfs import read_gtfs
 from hivewise.transit.positions import Position
+from hivewise.transit.timing import Timing
 from tests.client.conftest import town  # noqa: F401
 from tests.client.town import OWN_HOST, eventually
 from tests.editions.publishing import all_hold, hand_to, hivewise
@@ -31,7 +38,7 @@ from tests.transit.agency import MORNING, WAY, files, journey, write_feed, write
 
 pytestmark = pytest.mark.long
 STARTS = range(8 * 3600, 9 * 3600, 300)
-DAY = dt.timedelta(1)
+DAY, SECOND = dt.timedelta(1), dt.timedelta(0, 1)
 PAGE = (Path(__file__).parents[2] / "docs/transit.md").read_text(encoding="utf-8")
 
 
@@ -297,3 +304,18 @@ async def test_hops_are_timed_on_the_edition_of_a_new_timetable(agency):
     write_feed(agency.folder / "next", journey(way=way, start=MORNING + DAY))
     assert "warning" not in await hivewise("feed", "next", *agency.options)
     assert (await agency.box.status()).observations == before + 10
+
+
+async def test_what_0_9_0_fed_is_not_stored_again_though_it_reckoned_other_seconds(agency):
+    timetable = read_gtfs(agency.folder / "gtfs.zip")
+    timing = Timing(Courses(timetable, open_map(agency.folder / "stops.map")), {}, "clear", inf)
+    rows = [row for one in sorted(morning()) for row in timing.take(one)]
+    then = [
+        replace(row, id=f"{row.id[:-8]}{int(row.id[-8:], 16) + n:x}", time=row.time + n * SECOND)
+        for row, n in zip(rows[:40], cycle([0, 1, -3, 70]), strict=False)
+    ]
+    await agency.box.observe(then)
+    (load_config(agency.config).data / "feed-1.json").write_text('{"seen": {}, "unsent": []}')
+    write_feed(agency.folder / "positions", morning())
+    said = json.loads(await hivewise("feed", "positions", "--json", *agency.options))
+    assert (said["stored"], said["duplicates"], said["refused"]) == (len(rows) - 40, 40, 0)

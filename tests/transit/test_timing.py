@@ -11,12 +11,14 @@ from google.transit.gtfs_realtime_pb2 import FeedMessage
 from bench.rides.buses import encoded
 from hivewise.files.table import FileError
 from hivewise.model.context import MODES
+from hivewise.model.lines import DEGREE_M
 from hivewise.transit.courses import Courses
 from hivewise.transit.feeding import feeding
 from hivewise.transit.gtfs import read_gtfs
 from hivewise.transit.hops import map_of_stops
 from hivewise.transit.positions import Snapshot, snapshot_of
 from hivewise.transit.timing import Seen, Timing
+from hivewise.transit.tracing import Trace
 from tests.rides.grid import grid, place, segments
 from tests.transit.agency import MORNING, STOPS, WAY, files, journey, write_gtfs
 
@@ -238,3 +240,35 @@ def test_a_vehicle_that_goes_back_and_drives_its_legs_again_has_other_ids(course
     assert len({row.id for row in rows}) == len(rows) == 16
     twice = [row for one in [*journey(), *again] * 2 for row in timing.take(one)]
     assert twice == rows * 2
+
+
+@pytest.mark.parametrize("every_s", [15, 60, 120])
+def test_an_undated_tracker_that_freezes_times_nothing_wrongly(courses, every_s):
+    plain, frozen = journey(block_s=35, every_s=every_s), list[Snapshot]()
+    first, last = 120 // every_s, 600 // every_s
+    for number, (at_s, [fix]) in enumerate(plain):
+        said = plain[first if first <= number < last else number].positions[0]
+        frozen.append(Snapshot(at_s, [fix._replace(place=said.place, is_dated=False)]))
+    rows = timed(courses(), frozen)
+    assert seconds(rows) == pytest.approx([70] * len(rows), abs=5)
+
+
+def test_a_rest_may_be_written_as_two_rows_of_its_stop(courses):
+    texts = files()
+    times = re.sub(r"8:0([5-9]):00", r"8:2\1:00", texts["stop_times.txt"])
+    times = re.sub(r"(\d)\n", r"\g<1>0\n", times.replace("8:10:00", "8:30:00"))
+    one = times.replace("8:04:00,8:04:00", "8:04:00,8:24:00")
+    two = times + "t0,8:24:00,8:24:00,s4,51\n"
+    one, two = (courses(texts=texts | {"stop_times.txt": each}).timetable for each in (one, two))
+    assert two == one and two.trips["t0"].rests == {4: 1200}
+
+
+@pytest.mark.parametrize("ahead_m", [-10, 0, 10])
+def test_stops_that_face_each_other_are_on_their_own_sides_of_a_turn(ahead_m):
+    def at(east_m, north_m=0):
+        return east_m / DEGREE_M, north_m / DEGREE_M
+
+    out = [at(east_m, -8) for east_m in range(0, 3000, 400)]
+    back = [at(east_m + ahead_m, 8) for east_m in range(2800, 0, -400)]
+    stops_m = Trace([at(0), at(3000), at(0)]).in_order([*out, *back])
+    assert stops_m == pytest.approx(list(range(0, 6000, 400)), abs=11)

@@ -4,7 +4,7 @@ What it has yet to send is on the disk before it is sent, with each vehicle's la
 """
 
 import fcntl
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -21,7 +21,7 @@ from hivewise.pki.disk import replacing
 from hivewise.transit.courses import Courses
 from hivewise.transit.hops import id_of
 from hivewise.transit.positions import Snapshot
-from hivewise.transit.timing import Seen, Timing
+from hivewise.transit.timing import GAP_S, Seen, Timing
 
 BATCH: Final = 2000
 _TAKEN: Final = "it has them already, with another weather or timetable, or from an earlier round"
@@ -75,6 +75,10 @@ class Feeding:
         """Raises `Unavailable` if the node is down or the disk full. The rest is then kept."""
         self.save()
         while batch := self.progress.unsent[:BATCH]:
+            if len(new := self._not_fed_before(client, batch)) < len(batch):
+                self.rows.update(duplicates=len(batch) - len(new))
+                self.progress.unsent[:BATCH] = new
+                continue
             try:
                 done = client._observe_itemized(batch)
             except Conflict as error:  # or they would stay unsent, and hold up all the rest
@@ -86,6 +90,23 @@ class Feeding:
             rest = [row for place, row in enumerate(batch) if done.bad and place not in done.bad]
             self.progress.unsent[:BATCH] = rest
         self.save()
+
+    def _not_fed_before(self, client: BlockingClient, rows: list[Observation]) -> list[Observation]:
+        """0.9.0's ids end with the second that it reckoned, which may differ from today's."""
+        old = [row for row in rows if row.time.timestamp() < (self.progress.old_ids_s or 0)]
+        stems, stored = {row.id: str(row.id).rpartition("-")[0] for row in old}, defaultdict(list)
+        for id in client._fed_ids(sorted(set(stems.values()))) if old else ():
+            stem, _, second = id.rpartition("-")
+            stored[stem].append(int(second, 16))
+
+        def is_fed(row: Observation) -> bool:
+            """With the very same id, the node tells a duplicate from another weather."""
+            times_s = stored[stems[row.id]] if row.id in stems else ()
+            return (
+                0 < min([abs(at_s - row.time.timestamp()) for at_s in times_s], default=0) <= GAP_S
+            )
+
+        return [row for row in rows if not is_fed(row)]
 
 
 @contextmanager

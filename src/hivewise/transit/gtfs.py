@@ -5,6 +5,7 @@ import zipfile
 import zlib
 from collections import defaultdict
 from collections.abc import Callable, Iterator
+from itertools import groupby
 from pathlib import Path, PurePosixPath
 from shutil import copyfileobj
 from tempfile import TemporaryDirectory
@@ -19,6 +20,8 @@ from hivewise.model.offsets import rules_of
 
 Place: TypeAlias = tuple[float, float]
 """A longitude and a latitude."""
+_Call: TypeAlias = tuple[int, str, int | None, int | None]
+"""Its sequence, its stop, and when the vehicle arrives and leaves."""
 _Row = TypeVar("_Row")
 
 _TABLES: Final = "agency", "routes", "trips", "stops", "stop_times", "shapes", "frequencies"
@@ -120,6 +123,16 @@ def seconds_of(time: str) -> int | None:
     )
 
 
+def _visits(calls: list[_Call]) -> list[_Call]:
+    """In order. A wait may be written as two rows of one stop, to arrive and to leave."""
+    visits = list[_Call]()
+    for stop, group in groupby(sorted(calls, key=lambda one: one[0]), lambda one: one[1]):
+        rows = list(group)
+        timed = [one for one in rows if one[2] is not None] or rows
+        visits.append((rows[0][0], stop, timed[0][2], timed[-1][3]))
+    return visits
+
+
 def _read(folder: Path) -> Timetable:
     def stop(id: str, lon: str, lat: str, station: str) -> None:
         if lon or lat:  # a node within a station has none
@@ -145,7 +158,7 @@ def _read(folder: Path) -> Timetable:
     any(_rows(folder / "stops.txt", stop, "stop_id stop_lon stop_lat", "parent_station"))
     names = "route_short_name route_long_name"
     routes = dict(_rows(folder / "routes.txt", route, "route_id route_type", names))
-    calls = defaultdict[str, list[tuple[int, str, int | None, int | None]]](list)
+    calls = defaultdict[str, list[_Call]](list)
     columns = "trip_id stop_sequence stop_id arrival_time"
     any(_rows(folder / "stop_times.txt", call, columns, "departure_time"))
     points = defaultdict[str, list[tuple[int, Place]]](list)
@@ -161,8 +174,7 @@ def _read(folder: Path) -> Timetable:
         folder / "trips.txt", lambda *row: row, "trip_id route_id", "trip_headsign shape_id"
     )
     for id, route_id, headsign, shape in rows:
-        (name, mode), its = routes.get(route_id, ("", None)), calls.pop(id, [])
-        its.sort(key=lambda one: one[0])
+        (name, mode), its = routes.get(route_id, ("", None)), _visits(calls.pop(id, []))
         if mode is None or len(its) < 2 or None in (its[0][2], its[-1][2]):
             others.add(id)
             continue

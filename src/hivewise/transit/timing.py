@@ -25,6 +25,8 @@ GAP_S: Final = 400
 """Fixes that are further apart say too little of the legs between them."""
 _CLEAR: Final = 4.0
 """A fix counts only if any other pass of its place is so much more doubtful."""
+_LEAP_S: Final = 60
+"""Of the timetable's running time, beyond twice its pace. A feed's places may be so stale."""
 _LEGS_KEPT: Final = 200
 _SOURCE: Final = "gtfs"
 
@@ -139,4 +141,7 @@ def _follows(run: Run, last: Seen, seen: Seen) -> bool:
     from_m, to_m = last.along_m - OFF_COURSE_M, seen.along_m + OFF_COURSE_M
     if last.maybe_m is not None or any(from_m <= rest.along_m <= to_m for rest in run.rests):
         return False
-    return could_drive(last.along_m, seen.along_m, seen.at_s - last.at_s)
+    seconds, has_stood = seen.at_s - last.at_s, last.at_s == last.repeated_s
+    if has_stood and run.running_s(last.along_m, seen.along_m) > 2 * seconds + _LEAP_S:
+        return False  # it was its tracker that stood
+    return could_drive(last.along_m, seen.along_m, seconds)

@@ -11,6 +11,7 @@ from hivewise.transit.gtfs import Place
 
 _OTHER_PASS_M: Final = 100.0
 """A stop may belong to a part of the line that is so much further from it than the nearest."""
+_SHORT_HOP_M: Final = 100.0
 
 
 def between(at: float, marks: Sequence[float], values: Sequence[float]) -> float:
@@ -20,6 +21,14 @@ def between(at: float, marks: Sequence[float], values: Sequence[float]) -> float
         return values[0 if not after else -1]
     share = (at - marks[after - 1]) / (marks[after] - marks[after - 1])
     return values[after - 1] + share * (values[after] - values[after - 1])
+
+
+def _cost_of_hop(length_m: float) -> float:
+    """To be out of order costs as much as to be off the line.
+
+    A very short hop costs a little, since stops that face each other are on different passes.
+    """
+    return max(-length_m, 0.0) + min(max(_SHORT_HOP_M - length_m, 0.0), _SHORT_HOP_M) / 20
 
 
 class Trace:
@@ -56,8 +65,8 @@ class Trace:
         for place in places:
             least_m = min(passes := self.passes(place))[0]
             ways = [
-                min(  # to be out of order costs as much as to be off the line
-                    (cost + off_m + max(way[-1] - along_m, 0.0), [*way, max(along_m, way[-1])])
+                min(
+                    (cost + off_m + _cost_of_hop(along_m - way[-1]), [*way, max(along_m, way[-1])])
                     for cost, way in ways
                 )
                 for off_m, along_m in passes

@@ -134,6 +134,11 @@ async def unnamed_rows(device: Device, period: Period) -> int:
     return await device.archive.call(count)
 
 
+async def fed_ids(device: Device, stems: list[str]) -> list[str]:
+    """List the ids of these vehicles' legs. By this `feed` knows what release 0.9.0 has stored."""
+    return await device.archive.call(partial(device.archive.store.fed_ids, stems))
+
+
 async def ride(device: Device, recording: Recording) -> Ride:
     """Match one journey's GPS fixes on this device, and store its legs. No fix is kept."""
     return await store_ride(device, recording)
@@ -266,6 +271,7 @@ async def reload(device: Device, _: None) -> Status:
     return device.status()
 
 
+_Stems = Annotated[list[str], msgspec.Meta(max_length=2000)]
 _Areas = Annotated[list[Area], msgspec.Meta(max_length=MAX_AREAS)]
 CALLS: Final = (
     Call("GET", "/v1/ask", ask, Question, Reply, public=True),
@@ -290,6 +296,7 @@ CALLS: Final = (
     ),
     Call("POST", "/v1/rides", ride, Recording, Ride, documented_as=Trace, max_body_bytes=16 << 20),
     Call("POST", "/v1/unnamed-rows", unnamed_rows, Period, int),
+    Call("POST", "/v1/fed-ids", fed_ids, _Stems, list[str], max_body_bytes=128 << 10),
     Call("GET", "/v1/status", status, None, Status),
     Call("GET", "/v1/fleet", fleet, None, Fleet),
     Call("POST", "/v1/notices", notices.give_notice, NoticeWanted, NoticeGiven),

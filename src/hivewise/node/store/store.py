@@ -333,6 +333,9 @@ class Store:
     def count_unnamed(self, since: datetime | None, until: datetime | None) -> int:
         return self._stored.table.count_unnamed(since, until)
 
+    def fed_ids(self, stems: Sequence[str]) -> list[str]:
+        return self._stored.table.fed_ids(stems)
+
     def was_erased(self, traces: Sequence[str], weather: Weather, mode: Mode | None) -> bool:
         """Whether a ride with one of these digests was, as a whole."""
         return self._stored.erased_rows.has_ride(traces, weather, mode)

@@ -277,6 +277,12 @@ class TripTable:
         period = (microseconds(edge.replace(tzinfo=None)) for edge in edges)
         return int(self._database.select(f"{sql} AND time > ? AND time < ?", *period)[0][0])
 
+    def fed_ids(self, stems: Sequence[str]) -> list[str]:
+        """Those that are one of the stems, a dash and a second in eight hexadecimal digits."""
+        sql = "SELECT id FROM trips WHERE source = 'gtfs' AND substr(id, 1, length(id) - 9) IN"
+        rows = self._database.select(f"{sql} ({', '.join('?' * len(stems))})", *stems)
+        return [row[0] for row in rows]
+
     def has_ids_with_no_source(self) -> bool:
         sql = "SELECT 1 FROM trips WHERE id NOT NULL AND source IS NULL"
         return bool(self._database.select(f"{sql} AND NOT ({MAY_BE_OF_RIDE}) LIMIT 1"))
