@@ -69,9 +69,9 @@ async def test_a_jam_in_busy_hours_slows_neither_its_road_nor_like_ones_at_night
     assert min(leg.seconds for leg in busy.legs[::2]) > 2 * usual_s
 
 
-@pytest.mark.parametrize("hour", [8, 12, 18])
-async def test_a_weekday_s_jam_slows_no_road_at_dawn_on_sunday(hour):
-    trips = [(road, hour, 45) for road in range(0, 40, 2)]
+@pytest.mark.parametrize("hours", [(18, 18, 18, 18), (12, 14, 18, 19)])
+async def test_a_weekday_s_jam_slows_no_road_at_dawn_on_sunday(hours):
+    trips = [(road, hour, 45 + n) for road in range(0, 40, 2) for n, hour in enumerate(hours)]
     [dawn] = await asked(trips, [6], MONDAY + dt.timedelta(6))
     assert max(leg.seconds for leg in dawn.legs) < 1.3 * 1.2 * 9
 
