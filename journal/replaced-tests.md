@@ -461,7 +461,7 @@ Someone who wrote none of them read every test, checker, mutation and model that
 
 | Change | Verdict |
 | --- | --- |
-| Assumption 8 of `spec/` | **Looser, and it hides a wrong answer.** Two new keepers confirm an erase and are installed again from unused credentials, while all that knew them are down. The erased answer is then served with no label. 0.9.0 refuses, unless those boxes are under a day old. `known/test_reinstalled_boxes.py` shows it in the simulator ([bug 3112](bugs/3112-a-list-before-its-boxes-strands-zones.md)). |
+| Assumption 8 of `spec/` | **Looser, and it hides a wrong answer.** Two new keepers confirm an erase and are installed again from unused credentials, while all that knew them are down. The erased answer is then served with no label. 0.9.0 refuses, unless those boxes are under a day old. Narrowing the rule to when every box is heard only delays it until those return. `deposits/test_reinstalled_boxes.py` shows it in the simulator ([bug 3112](bugs/3112-a-list-before-its-boxes-strands-zones.md)). |
 | `coarse_hours_link_zones` | Looser. It let a phone's `busy` be any of 42 values, enough to name the hour. It now allows only the three that a road has and the seven that a class has, and a planted hour is caught. |
 | What that level tells | Whether a road's quietest trip was at night, by day or in the rush. It moves only in steps, and is far from placing a trip within 10 minutes. But it is new, and a night worker's is alike in all zones. [The thief who gained nothing](spread.md) was not tried on such riders alone, so that it links nobody is not shown. |
 | `still_labelled` | New, and narrowed after a seed failed it. It counts only `catching_up`, so an `expert_lost` that never ends would pass. No check of 0.9.0 was loosened. |
@@ -475,4 +475,6 @@ Someone who wrote none of them read every test, checker, mutation and model that
 | `spec/heirs.py`, `spec/pasts.py` | They follow the new rule, keep their claims, and gain clauses. This is by reading. `spec/cells` checked no shipped code. |
 | The erased stretch of a ride | It now runs on a box. A phone leaves out another journey at the same time too, and says so in its receipt. |
 | `keepers/full_disk_drops_a_closure`, ported | As strict. The original can no longer fill the disk. The port fails on 0.9.0 by the lost closure, and passes now. |
+| `operator/ca_lost_does_not_start_a_phone_networks_first_boxes`, ported | Not the same test. The original still sets up and still fails, since the fix added a step to the guide. The port takes that step, and is stricter after it: the boxes must name it, and the labels must end. It passes now, and fails on 0.9.0 because no box names the step. |
+| A gzip log that is cut short | Its case is gone, with the behaviour: it no longer gives its first rows. A new test shows that no wrong bit gives a false row. |
 | The rest | As strict or stricter, by reading. They follow new names and interfaces, lose a mark, or had asserted a bug. |

@@ -12,10 +12,11 @@ And a box that cannot be sure of being new, as after a day or a renewal, counted
 **Fix.** [Two rules](../growth-and-loss.md).
 
 - Only a settled list moves `whole_list`, and a former keeper holds its table until the list that took it away is settled.
-- A box whose credentials show no earlier run counts as blank beside sound tables at any age, as it did on its first day. Any of them that knew an earlier disk says so first.
+- A box whose credentials show no earlier run counts as blank beside sound tables at any age, as it did on its first day, but only while the keeper hears every listed box.
 
 **Cost.** A retired box runs until two thirds have heard of its retirement. Assumption 8 of `spec/` now holds for a box of any age. It needs sound keepers that were down for the whole life of the earlier disk.
-An erase that had its receipt is then served again with no label, where 0.9.0 refused unless the box was under a day old. `tests/known/test_reinstalled_boxes.py` shows it, and is expected to fail.
+An erase that had its receipt is then served again with no label, where 0.9.0 refused unless the box was under a day old. Every box that knew it must have been down as it started.
+Hearing them all again does not prevent that, since they are heard before they have told it. `tests/deposits/test_reinstalled_boxes.py` shows it, and six of its cases are expected to fail.
 
 **What failed.** The first rule alone, where the old boxes can settle the list by themselves, as when four become six, and then restart.
 

@@ -7,12 +7,14 @@ import pytest
 from hivewise.lab.sim.story import Story
 from tests.deposits.operator import LABELS_S, listed_keepers, sign
 from tests.deposits.town import Town
-from tests.known.issues import should, unless_spared
+from tests.known.issues import known_issue, should
 
 pytestmark = pytest.mark.long
 
 ROADS = [Story.context(n) for n in range(0, 256, 6)]
 NEW = ["f4", "f5"]
+STILL_SERVED = "restarted", "late", "blocked", "wiped", "restored", "installed again"
+_KNOWN = known_issue("3112, a box that is heard may not yet have told a new disk of the old")
 
 
 def install(town, box):
@@ -23,16 +25,19 @@ def install(town, box):
     town.start(box)
 
 
-@unless_spared("3112, boxes that are installed again count as blank if none that knew them runs")
-def test_an_erase_outlasts_the_two_new_keepers_that_confirmed_it(struck):
-    town = Town(4)
+def said_after(fate, seed=1):
+    """Two new keepers confirm an erase that their fellows miss, and are then installed again.
+
+    The fate is that of the two other boxes, which alone knew their first disks.
+    """
+    town = Town(4, seed=seed)
     town.publish("ann", dict.fromkeys(ROADS, 0.8))
     town.until_receipt("ann")
     sign(town, "f0", lambda contents, number: contents.adding(NEW, number))
     town.run(40)
     road = next(one for one in ROADS if {*NEW} <= {*listed_keepers(town, one)})
     fellows = [box for box in town.all_boxes if box in listed_keepers(town, road)]
-    others = [box for box in town.all_boxes if box not in fellows]
+    others = {box: town.backup(box) for box in town.all_boxes if box not in fellows}
     town.kill(*fellows)
     for box in NEW:
         town.add_box(box, seeds=town.all_boxes, start=False)
@@ -41,11 +46,30 @@ def test_an_erase_outlasts_the_two_new_keepers_that_confirmed_it(struck):
     town.publish("ann", {road: 0})
     town.until_receipt("ann", 60)
     town.run(15)
-    town.kill("ann", *NEW, *others * struck)
+    town.kill("ann", *NEW, *[*others] * (fate != "up"))
     for box in NEW:
         install(town, box)
+    if fate == "blocked":
+        town.sever([*others], NEW)
     for box in fellows:
         town.start(box)
+    town.run(30 * (fate == "late"))
+    for box, backup in others.items():
+        if fate in ("restarted", "late", "blocked"):
+            town.start(box)
+        elif fate == "wiped":
+            town.wipe(box)
+        elif fate == "restored":
+            town.restore(box, backup)
+        elif fate == "installed again":
+            install(town, box)
     town.run(LABELS_S + 60)
-    said = town.says(fellows[0], road)
+    return town.says(fellows[0], road)
+
+
+@pytest.mark.parametrize(
+    "fate", ["up", "down", *[pytest.param(one, marks=_KNOWN) for one in STILL_SERVED]]
+)
+def test_an_erase_outlasts_the_two_new_keepers_that_confirmed_it(fate):
+    said = said_after(fate)
     should(said[0] != "ann", f"the erased answer is served: {said}")
