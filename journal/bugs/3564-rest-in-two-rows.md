@@ -8,10 +8,10 @@
 
 **Cause.** A rest was read only from one row's two times.
 
-**Fix.** Rows of one stop that follow each other are one call, from the first arrival to the last departure.
+**Fix.** Rows of one stop that follow each other are one call, from the first arrival to the last departure. A hop of up to 100 m that is due to take over 2 minutes is a rest too, as between two bays.
 
-**Cost.** A true loop from a stop to itself with no call on the way is taken for a rest, and is not timed. A wait between two stops with different ids is still a hop.
+**Cost.** A true loop from a stop to itself with no call on the way is taken for a rest, and is not timed. With no shape, so is a long way round between two stops that face each other.
 
 **What failed.** Nothing.
 
-**Test.** `test_a_rest_may_be_written_as_two_rows_of_its_stop` in `tests/transit/test_timing.py`.
+**Test.** `test_a_rest_may_be_written_as_two_rows_of_its_stop` and the next, in `tests/transit/test_timing.py`.

@@ -263,6 +263,16 @@ def test_a_rest_may_be_written_as_two_rows_of_its_stop(courses):
     assert two == one and two.trips["t0"].rests == {4: 1200}
 
 
+def test_a_rest_may_be_written_as_a_hop_between_two_bays(courses):
+    texts = files()
+    times = re.sub(r"8:0([5-9]):00", r"8:1\1:00", texts["stop_times.txt"])
+    times = re.sub(r"(\d)\n", r"\g<1>0\n", times.replace("8:10:00", "8:20:00"))
+    texts["stop_times.txt"] = times + "t0,8:14:00,8:14:00,bay,51\n"
+    texts["stops.txt"] += "bay,{1:.6f},{0:.6f}\n".format(*place((8, 0.1)))
+    rows = timed(courses(texts=texts), journey(every_s=10, waits={WAY[8]: 600}))
+    assert seconds(rows) == pytest.approx([90] * 6, abs=5)
+
+
 @pytest.mark.parametrize("ahead_m", [-10, 0, 10])
 def test_stops_that_face_each_other_are_on_their_own_sides_of_a_turn(ahead_m):
     def at(east_m, north_m=0):

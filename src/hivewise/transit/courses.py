@@ -13,7 +13,7 @@ from hivewise.matching.roads import Roads
 from hivewise.model.citymap import CityMap, Segment, junctions
 from hivewise.model.context import Mode
 from hivewise.transit.gtfs import Pattern, Place, Timetable, Trip, seconds_of
-from hivewise.transit.hops import id_of, running_to_each, trace_of
+from hivewise.transit.hops import id_of, rests_of, running_to_each, trace_of
 from hivewise.transit.tracing import Trace, between
 
 if TYPE_CHECKING:  # it loads protocol buffers
@@ -70,7 +70,7 @@ class Run:
     def __init__(self, trip: Trip, course: Course, zone: dt.tzinfo) -> None:
         self.trip, self.course, self._zone = trip, course, zone
         self._running_s = running_to_each(trip, course.stops_m)
-        on_the_way = {0: 0, **trip.rests, len(course.stops_m) - 1: 0}.items()
+        on_the_way = {0: 0, **rests_of(trip, course.stops_m), len(course.stops_m) - 1: 0}.items()
         self.rests = [Rest(course.stops_m[n], (trip.due_s[n] or 0) + s, s) for n, s in on_the_way]
         """In order. It may also rest at its first and last stops, between trips."""
 

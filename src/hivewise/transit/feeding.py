@@ -24,7 +24,9 @@ from hivewise.transit.positions import Snapshot
 from hivewise.transit.timing import GAP_S, Seen, Timing
 
 BATCH: Final = 2000
-_TAKEN: Final = "it has them already, with another weather or timetable, or from an earlier round"
+_TAKEN: Final = (
+    "it has them already, with another weather or timetable, or from an earlier round or release"
+)
 
 
 class Progress(msgspec.Struct):

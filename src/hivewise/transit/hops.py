@@ -6,6 +6,7 @@ from functools import cache
 from hashlib import blake2s
 from itertools import pairwise
 from statistics import fmean
+from typing import Final
 
 from hivewise.maps.building import ID_BYTES
 from hivewise.model.citymap import CityMap, Segment, project
@@ -13,6 +14,10 @@ from hivewise.model.context import DAY_PACE, Mode
 from hivewise.model.paces import BUS_PACE
 from hivewise.transit.gtfs import Pattern, Timetable, Trip
 from hivewise.transit.tracing import Trace, between
+
+_BAYS_M: Final = 100.0
+_BAYS_S: Final = 120
+"""No hop so short is due to take longer, even by a timetable in whole minutes."""
 
 
 def id_of(*names: str) -> int:
@@ -27,16 +32,26 @@ def trace_of(timetable: Timetable, pattern: Pattern) -> tuple[Trace, list[float]
     return trace, trace.in_order(stops) if pattern.shape else trace.along_m
 
 
+def rests_of(trip: Trip, stops_m: Sequence[float]) -> dict[int, int]:
+    """With those that are written as a long hop from one bay to the next."""
+    rests = dict(trip.rests)
+    for place, (due_s, next_s) in enumerate(pairwise(trip.due_s)):
+        is_bay = stops_m[place + 1] - stops_m[place] <= _BAYS_M
+        if is_bay and due_s is not None and next_s is not None and next_s - due_s > _BAYS_S:
+            rests[place] = next_s - due_s
+    return dict(sorted(rests.items()))
+
+
 def running_to_each(trip: Trip, stops_m: Sequence[float]) -> list[float]:
     """When it would be at each stop if it did not rest on its way.
 
     A stop with no time, or with the minute of the one before, is given one by its distance.
     """
-    timed, rested_s = list[tuple[float, float]](), 0
+    timed, rested_s, rests = list[tuple[float, float]](), 0, rests_of(trip, stops_m)
     for place, (along_m, due_s) in enumerate(zip(stops_m, trip.due_s, strict=True)):
         if due_s is not None and (not timed or due_s - rested_s > timed[-1][1]):
             timed.append((along_m, due_s - rested_s))
-        rested_s += trip.rests.get(place, 0)
+        rested_s += rests.get(place, 0)
     timed[-1] = stops_m[-1], timed[-1][1]
     marks, times_s = zip(*timed, strict=True)
     return [between(along_m, marks, times_s) for along_m in stops_m]
