@@ -10,7 +10,7 @@
 
 **Fix.** A road that is simply gone no longer counts against it, while under half are.
 
-**Cost.** A CSV with a road that has been renumbered, split or joined is still taken to have ids of its own, and names no newer road. Nothing tells it from another supplier's file.
+**Cost.** A CSV with a road that has been renumbered, split or joined is still taken to have ids of its own, and names no newer road. That is [bug 3568](3568-csv-with-a-split-road.md).
 
 **What failed.** Nothing.
 
