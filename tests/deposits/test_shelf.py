@@ -302,15 +302,17 @@ def test_the_key_of_a_phones_deleted_row_leaves_the_file(path):
     assert loaded(path)[1] == {b"o-work": b"sent"}
 
 
-async def test_it_does_so_when_the_phone_stops_before_a_sort_is_due(path):
+@pytest.mark.parametrize("ending", ["close", "prepare_for_kill"])
+async def test_it_does_so_when_the_phone_stops_before_a_sort_is_due(path, ending):
     shelf, key = shelving.DiskShelf(path, nullcontext()), b"o where she drove"
     await shelf.open()
     for row in b"a row", None:
         shelf.write({key: row}, lambda: None)
         await shelf.flush_own()
         assert loaded(path)[1].get(key) == row
-    await shelf.close()
+    await getattr(shelf, ending)()
     assert key not in path.read_bytes()
+    await shelf.close()
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -233,6 +233,10 @@ class RowFile:
         return 0.0 if self.is_sorting else max(self._sort_at, rested_at) - self._clock()
 
     @property
+    def is_unsorted(self) -> bool:
+        return bool(self._unsorted)
+
+    @property
     def is_sorting(self) -> bool:
         return self._sort is not None
 

@@ -72,6 +72,8 @@ class DiskShelf(Shelf):
         self._writer: asyncio.Task[None] | None = None
         self._marker: asyncio.Task[None] | None = None
         self._is_hung, self._tidied_at = False, -inf
+        self._may_be_killed = False
+        """Whether the next tidying must leave nothing for later."""
         self._timer: asyncio.TimerHandle | None = None
         self._patience: asyncio.TimerHandle | None = None
         self._closed = asyncio.Event()
@@ -179,6 +181,17 @@ class DiskShelf(Shelf):
         while any(is_own for _, is_own in self._waiting):
             await asyncio.sleep(0.005)
 
+    async def prepare_for_kill(self) -> None:
+        """Leaves the file as `close` would, as far as the disk allows. An app that only runs for a
+        moment would never come to the sort that takes out the keys of erased zones.
+        """
+        if self.is_open and self._file.is_unsorted and not (self._failure or self._is_hung):
+            self._may_be_killed = True
+            self._start_writer()
+            until = time.monotonic() + HUNG_S
+            while self._may_be_killed and time.monotonic() < until:
+                await asyncio.sleep(0.005)
+
     def warnings(self) -> list[str]:
         return [f"{self._failure}; will try again"] if self._failure else []
 
@@ -192,15 +205,17 @@ class DiskShelf(Shelf):
             try:
                 await self._write_waiting()
                 is_last, is_busy = not self.is_open, bool(self._waiting)
-                put_off_s = 0.0 if is_last else self._tidy_in_s(is_busy)
+                is_thorough = is_last or self._may_be_killed
+                put_off_s = 0.0 if is_thorough else self._tidy_in_s(is_busy)
                 if put_off_s <= 0:
-                    await in_thread(self._file.tidy, is_last)
+                    await in_thread(self._file.tidy, is_thorough)
                     self._tidied_at = time.monotonic()
+                    self._may_be_killed &= not is_thorough
             except OSError as error:
                 failure = f"{self._file.path} cannot be written: {error.strerror}"
                 if failure != self._failure:
                     _log.warning("%s", failure)
-                self._failure = failure
+                self._failure, self._may_be_killed = failure, False
                 with suppress(OSError):
                     await self._do_without_room()
                 if not self.is_open:
@@ -209,7 +224,8 @@ class DiskShelf(Shelf):
                     await asyncio.wait_for(self._hurry.wait(), RETRY_S)
             else:
                 self._failure = ""
-                if not (self._waiting or self._unsaved) and (is_last or self.is_open):
+                has_more = self._waiting or self._unsaved or self._may_be_killed
+                if not has_more and (is_last or self.is_open):
                     return self._tidy_later(put_off_s if put_off_s > 0 else self._file.sort_in_s)
 
     def _tidy_in_s(self, is_busy: bool) -> float:
