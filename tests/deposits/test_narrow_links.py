@@ -9,6 +9,7 @@ from hivewise.model.context import context_of, zone_for
 from hivewise.routing.messages import Deposit
 from hivewise.routing.params import GRACE_S
 from hivewise.routing.records import size_of
+from tests.deposits.operator import LABELS_S, give_up_lost_zones, reinstall
 from tests.deposits.town import ROAD, Town
 from tests.known.issues import should, unless_spared
 
@@ -73,3 +74,45 @@ def test_an_erase_does_not_wait_for_the_rest_of_its_zone(struck):
     town.publish("ann", {ROAD: 0})
     town.run(GRACE_S)
     should(town.ask("f0", ROAD).node == "bob", "its erased answer is still served")
+
+
+def with_a_wide_deposit(is_lost):
+    town = Town(3, links="none")
+    town.publish("ann", dict.fromkeys(WIDE, 0.7))
+    town.until_receipt("ann", 60)
+    town.leave("ann")
+    if is_lost:
+        town.kill(*town.all_boxes)
+        for box in town.all_boxes:
+            reinstall(town, box)
+    town.run(LABELS_S)
+    town.impair("ann", delay_s=0.05)
+    town.narrow("ann", 96)
+    return town
+
+
+def is_done_in_short_runs(town, apart_s):
+    for _ in range(8):
+        town.start("ann")
+        town.run(4)
+        is_done = town.status("ann").rest_s > 0
+        town.leave("ann")
+        if is_done:
+            return True
+        town.run(apart_s)
+    return False
+
+
+@pytest.mark.long
+def test_short_runs_each_go_on_with_a_deposit_that_the_operator_has_given_up():
+    town = with_a_wide_deposit(is_lost=True)
+    give_up_lost_zones(town, "f0")
+    town.run(LABELS_S)
+    assert is_done_in_short_runs(town, 60)
+    assert {town.ask("f0", context).node for context in WIDE[::6]} == {"ann"}
+
+
+@pytest.mark.long
+@unless_spared("3582, each run gives all its records again to keepers that are not whole")
+def test_short_runs_end_while_wiped_keepers_wait_for_the_operator(struck):
+    should(is_done_in_short_runs(with_a_wide_deposit(struck), 60), "no run is done")

@@ -46,6 +46,8 @@ class Memory(Part, frozen=True):
     """As in `Succession`. It stays true in a backup, of which a box's shelf is not read."""
     signed_list: bytes = b""
     """On a phone, the `View.signed_list` that came with that."""
+    mending: tuple[int, float] | None = None
+    """A later `loss`, and a time by the hubs' clock. Only receipts from after that count."""
 
 
 class Header(Part, frozen=True):

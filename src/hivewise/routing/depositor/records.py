@@ -484,10 +484,15 @@ class Depositing:
         if (own := self.zones.get(self._ledger.probe)) is not None and own.turn.safe:
             self._pacer.want_within(own.turn, _SOONEST_S)
 
-    def lost(self) -> None:
-        """The operator has given zones up, or replaced the signer, so no receipt may hold."""
+    def lost(self) -> float:
+        """The operator has given zones up, or replaced the signer, so no receipt may hold.
+
+        Returns a time by the hubs' clock that none of those is later than, though it went back.
+        """
+        dates = [one.row.at for one in self._ledger.entries.values() if one.row is not None]
         self._for_each(() if self.refused else self._ledger.entries, self._distrust)
         self._work()
+        return max([self._agenda.now + self._ahead_s, *dates])
 
     def _distrust(self, zone: int) -> None:
         if (own := self.zones.get(zone)) is not None:
@@ -495,16 +500,19 @@ class Depositing:
             self._pacer.want_within(own.turn, 0.0)
 
     def voided(self, at: float) -> None:
+        if at > self._voided_at:
+            self._voided_at = at
+            self.distrust_until(at)
+
+    def distrust_until(self, at: float) -> None:
         """Deposits from before then, by the hubs' clock, may be gone in spite of their receipts."""
 
         def send_if_earlier(zone: int) -> None:
             if (own := self.zones.get(zone)) and own.turn.sent_at + self._ahead_s < at + _SOONEST_S:
                 self._distrust(zone)
 
-        if at > self._voided_at:
-            self._voided_at = at
-            self._for_each(self._ledger.entries, send_if_earlier)
-            self._work_on()
+        self._for_each(self._ledger.entries, send_if_earlier)
+        self._work_on()
 
     def entry_changed(self, has_all: bool) -> None:
         """A receipt comes sooner than a second side is found, which would serve the old answers.
