@@ -2,6 +2,7 @@
 
 from collections import Counter
 from datetime import date
+from random import Random
 from statistics import fmean
 
 import pytest
@@ -88,3 +89,24 @@ def test_nor_does_a_turn_return_to_nearly_the_trips_that_it_had_two_steps_ago(st
 @pytest.mark.parametrize("first", range(0, 80, 10))
 def test_no_two_figures_of_days_turns_or_the_whole_differ_by_one_or_two_trips(first):
     assert min(least_difference(driven_on_some_days(n)) for n in range(first, first + 10)) >= 3
+
+
+@pytest.mark.parametrize("seed", range(16, 24))
+def test_riders_who_always_turn_do_not_outvote_the_doubt_of_one_who_goes_straight_on(seed):
+    random, days = Random(seed), range(MONDAY - 84, MONDAY)
+
+    def rider(straight):
+        trips = [
+            (0, day + 0.3, seconds * random.uniform(0.95, 1.05), True, False, exit)
+            for day in days
+            if (day - MONDAY) % 7 < 5
+            for exit in [AHEAD if day in straight else LEFT]
+            for seconds in [200 if exit == LEFT and (day - MONDAY) % 7 == 2 else 70]
+        ]
+        return Model.from_history(trips, TODAY).estimates[0]
+
+    both = rider({day for weekday in range(5) for day in random.sample(days[weekday::7], 6)})
+    said = [rider(()), rider(()), rider(()), both]
+    verdict = judge_on(bit_of(MONDAY + 2), said, [0] * 4, AHEAD, None)
+    assert verdict.disputed or verdict.consensus.seconds < 120
+    assert not judge_on(bit_of(MONDAY + 1), said, [0] * 4, AHEAD, None).disputed

@@ -38,12 +38,18 @@ def judge_on(
     else:
         verdict = judge(estimates, days, exit, road, today)
     _allow_for_lull(verdict, estimates)
-    unsettled = _unsettled(bit, [estimates[n] for n in verdict.behind])
-    # Two are enough among many, since most who have seen the change still wait for a step.
-    is_unsettled = unsettled >= min(_WITNESSES * len(verdict.behind), 2)
+    heard = [estimates[n] for n in verdict.behind]
+    # Those who never take this exit cannot outvote the doubts of those who do.
+    takers = [one for one in heard if turned_into(one, exit) is not None]
+    is_unsettled = _enough_doubt(bit, heard) or (bool(takers) and _enough_doubt(bit, takers))
     if is_unsettled or _rests_on_a_guess(estimates[verdict.winners[0]], estimates):
         verdict.disputed = True
     return verdict
+
+
+def _enough_doubt(bit: int, heard: list[Estimate]) -> bool:
+    """Two are enough among many, since most who have seen the change still wait for a step."""
+    return _unsettled(bit, heard) >= min(_WITNESSES * len(heard), 2)
 
 
 def _unsettled(bit: int, heard: list[Estimate]) -> int:
