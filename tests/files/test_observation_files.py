@@ -394,8 +394,18 @@ def test_no_wrong_bit_in_a_gzip_file_gives_a_false_row(tmp_path):
             given.extend(read_rows(path, CITY, ZONE, lambda error: None))
         except FileError:
             refused += 1
-        assert given in ([], true)
+            assert not given
+        else:
+            assert given == true
     assert len(true) == 10 and refused > 4 * len(sound)
+
+
+@pytest.mark.parametrize("cut", [1, 8, 12])
+def test_a_gzip_file_that_is_cut_short_is_refused_before_any_row(tmp_path, cut):
+    text = HEADER.replace("\n", ",id\n") + ROW.replace("\n", ",a\n")
+    (path := tmp_path / "cut.csv.gz").write_bytes(gzip.compress(text.encode())[:-cut])
+    with pytest.raises(FileError, match="not a complete gzip file"):
+        next(read_rows(path, CITY, ZONE))
 
 
 def test_a_short_log_with_a_further_column_gives_its_rows_before_a_fault(tmp_path):
