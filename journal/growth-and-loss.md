@@ -10,13 +10,12 @@ The test draws 1 to 6 boxes, and lists 1 to 4 more some seconds before they star
 | Rule | Of 12 seeds, those with stuck zones |
 | --- | ---: |
 | 0.9.0 | 7 |
-| Only a settled list moves `whole_list` | 1 |
+| Only a settled list moves `whole_list`. Taken. | 1, and 2 on later code |
 | And a box with unused credentials counts as blank beside sound tables | 0 |
-| That, but only while the keeper hears every listed box. Taken. | 0 |
+| That, but only while the keeper hears every listed box | 0 |
 
-The first rule keeps the handover in sight, so former keepers must hold their tables until the list is settled too. It is still needed beside the second: when two boxes become four and one never starts, three tables of four have none to spare.
-The second is needed because old boxes can settle a list alone. It gives a late box the trust that it had on its first day, and that it had in a handover at any age.
-`Pasts` holds with such boxes for a zone that moves twice while disks are wiped, in 1,260,925 states. That size takes 338 s, so it was run once and is not in the list.
+The first rule keeps the handover in sight, so former keepers must hold their tables until the list is settled too.
+It is not enough once the list is settled without some of a zone's new keepers. The second gave a late box the trust that it has on its first day, and in a handover at any age.
 
 The second rule can bring back an erased answer, with no label. In that story two new keepers confirm an erase that their fellows miss, and are installed again from unused credentials.
 It was played on three seeds with each of eight fates for the boxes that knew them. 0.9.0 refuses in all eight.
@@ -25,7 +24,10 @@ It was played on three seeds with each of eight fates for the boxes that knew th
 | --- | --- |
 | At any time | Stay down, and not if they stay up. No other fate was played. |
 | Only while every listed box is heard | Go down and return, even with their disks: six fates of eight |
-| No second rule, tried on the later code | In none of the four fates that were played. Two of 12 seeds of growth then end with stuck zones. |
+| No second rule. Taken. | In none of the eight, on one seed |
+
+So the second rule was undone: a stuck zone is labelled, and a revived erase is not. A sound keeper that was down cannot tell a box that never ran from one that ran and was installed again.
+What is left to try is evidence. A sound table could note the disks that it saw while whole, which have lost nothing since. For a box that it never saw, over a third of the list would have to say, from intact disks, that they never did either.
 
 To keep `first` through the service's renewal was not built. It would mend the guide's case, and not a box that is started on its second day.
 

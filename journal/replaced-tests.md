@@ -461,7 +461,8 @@ Someone who wrote none of them read every test, checker, mutation and model that
 
 | Change | Verdict |
 | --- | --- |
-| Assumption 8 of `spec/` | **Looser, and it hides a wrong answer.** Two new keepers confirm an erase and are installed again from unused credentials, while all that knew them are down. The erased answer is then served with no label. 0.9.0 refuses, unless those boxes are under a day old. Narrowing the rule to when every box is heard only delays it until those return. `deposits/test_reinstalled_boxes.py` shows it in the simulator ([bug 3112](bugs/3112-a-list-before-its-boxes-strands-zones.md)). |
+| Assumption 8 of `spec/` | It was made looser, which hid a wrong answer, and has been put back ([bug 3112](bugs/3112-a-list-before-its-boxes-strands-zones.md)). |
+| `test_every_call_in_the_openapi_document_behaves_as_it_says` | Its second box was cut off from the first, so its export is now rightly refused. It has a network of its own, and the checks are unchanged. |
 | `coarse_hours_link_zones` | Looser. It let a phone's `busy` be any of 42 values, enough to name the hour. It now allows only the three that a road has and the seven that a class has, and a planted hour is caught. |
 | What that level tells | Whether a road's quietest trip was at night, by day or in the rush. It moves only in steps, and is far from placing a trip within 10 minutes. But it is new, and a night worker's is alike in all zones. [The thief who gained nothing](spread.md) was not tried on such riders alone, so that it links nobody is not shown. |
 | `still_labelled` | New, and narrowed after a seed failed it. It counts only `catching_up`, so an `expert_lost` that never ends would pass. No check of 0.9.0 was loosened. |

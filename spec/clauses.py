@@ -6,7 +6,6 @@ from spec.checks import (
     AND_BACK,
     ASKER,
     DEAF,
-    DOUBLED,
     EDITION,
     FEW_RESET,
     FITFUL_FORMER,
@@ -176,9 +175,6 @@ CLAUSES: dict[str, tuple[type, Without, Size]] = {
     "and of the keepers since": (
         Pasts, Without("not _are_most(sound | self._blank_by(number, True), keepers)", "False"),
         MOVED,
-    ),
-    "a box that started late counts as blank": (
-        Pasts, Without("as_heir if hears_all else intact_from", "intact_from"), DOUBLED,
     ),
     "a box that is installed again is told so": (Pasts, Without(step="met"), REINSTALLED),
     "a zone is not new for being new to a wiped disk": (Pasts, Without(step="edition"), EDITION),

@@ -97,17 +97,6 @@ class Pasts:
             loss = number if self.lists[number] == listed else s.loss
             disks = tuple(d._replace(named=d.named or loss == number) for d in s.disks)
             yield "a new list", s._replace(disks=disks, number=number, loss=loss)
-            if self.late and all(disks[n].sound and disks[n].on_list == s.number for n in listed):
-                holds, staying = (
-                    max(disks[n].holds for n in listed),
-                    {*listed} & {*self.lists[number]},
-                )
-                whole = {n: disks[n]._replace(holds=holds, whole_list=number) for n in staying}
-                disks = tuple(whole.get(n, disk) for n, disk in enumerate(disks))
-                yield (
-                    "its keepers run on, and settle it",
-                    s._replace(disks=disks, number=number, loss=loss),
-                )
         takes = self.rule.takes
         wiped = self.Disk(
             intact_from=_UNKNOWN * takes("wipe"), on_list=0, mapped=not takes("edition")
@@ -174,7 +163,7 @@ class Pasts:
             standing.merged_former(hearing, n, disk.sound_until)
             if disk.given_up or not disk.sound:
                 claims = disk.intact_from, disk.fresh_from, (s.loss, disk.named), disk.used_by
-                standing.merged_blank(hearing, box.now, n, *claims, len(disks) == len(s.disks))
+                standing.merged_blank(hearing, box.now, n, *claims)
         lists = list(self.lists.items())[: s.number]
         since = min(
             [d.whole_list or 1 for d in disks.values() if d.sound or d.sound_until], default=1

@@ -23,7 +23,7 @@ from hivewise.node.config import PublicApi
 from hivewise.node.folder import Folder
 from hivewise.node.http import connections
 from hivewise.node.store.sqlite.database import StoreUnwritable
-from tests.client.town import ASK, answered, eventually, http, trips
+from tests.client.town import ASK, Town, answered, eventually, http, trips
 from tests.rides.grid import ZIGZAG, drive, grid
 
 ONE = {"segment": 2, "time": "2027-01-04T08:10:00", "weather": "rain", "seconds": 61.5, "id": "a"}
@@ -47,7 +47,10 @@ BODIES = {
 
 async def test_every_call_in_the_openapi_document_behaves_as_it_says(town, box):
     plain, client = box
-    drawn, _ = await town.start("drawn", map=write_map(grid(), town.folder / "city.map").path)
+    (other := town.folder / "other").mkdir()
+    other = Town(other)  # on the first box's list it would be cut off, and so export nothing
+    await town.closing.enter_async_context(other.closing)
+    drawn, _ = await other.start("drawn", map=write_map(grid(), town.folder / "city.map").path)
     await client.wait_until_ready()
     _, document = await http(f"{plain.api}/openapi.json")
 

@@ -7,14 +7,12 @@ import pytest
 from hivewise.lab.sim.story import Story
 from tests.deposits.operator import LABELS_S, listed_keepers, sign
 from tests.deposits.town import Town
-from tests.known.issues import known_issue, should
 
 pytestmark = pytest.mark.long
 
 ROADS = [Story.context(n) for n in range(0, 256, 6)]
 NEW = ["f4", "f5"]
-STILL_SERVED = "restarted", "late", "blocked", "wiped", "restored", "installed again"
-_KNOWN = known_issue("3112, a box that is heard may not yet have told a new disk of the old")
+FATES = "up", "down", "restarted", "late", "blocked", "wiped", "restored", "installed again"
 
 
 def install(town, box):
@@ -67,9 +65,6 @@ def said_after(fate, seed=1):
     return town.says(fellows[0], road)
 
 
-@pytest.mark.parametrize(
-    "fate", ["up", "down", *[pytest.param(one, marks=_KNOWN) for one in STILL_SERVED]]
-)
+@pytest.mark.parametrize("fate", FATES)
 def test_an_erase_outlasts_the_two_new_keepers_that_confirmed_it(fate):
-    said = said_after(fate)
-    should(said[0] != "ann", f"the erased answer is served: {said}")
+    assert said_after(fate)[0] != "ann"

@@ -341,8 +341,7 @@ class Past:
             if own is not None and self.is_blank(table):
                 loss, now = self.loss_for(zone, self.annals.disk), self._agenda.now
                 fresh_from, used_by = self.fresh_from, self.annals.used_by
-                hears_all = not self._members.missing
-                standing.merged_blank(hearing, now, seat, own, fresh_from, loss, used_by, hears_all)
+                standing.merged_blank(hearing, now, seat, own, fresh_from, loss, used_by)
             standing.merged_former(hearing, seat, standing.sound_until)
             if standing.has_heard_most(self._keepers.listed(zone)):
                 beginning = 0 if has_news else self._loss_in(zone)
