@@ -72,7 +72,7 @@ Promise 3 forbids figures and names, but not an alias's number, so the first row
 with the image put back before any packet is sent. The misses of the step, and the zones of the forgotten run, have no proof. So the bug rightly stays among the known issues.
 
 **A change in a zone that the image has.** A later tester found that only a new zone renewed the witness, so the commonest change left no trace there. A run's first change now renews it too, and the first after each hour.
-That costs one more record each time. An image that is taken in a run, within an hour of a change, can still miss the later changes of that hour.
+That costs one more record each time. An image that is taken in a run, within an hour of a change, can still miss the later changes of that hour. An expected failure shows that.
 
 **A longer memory at the keepers** is still not built. With a witness it would need only one number for each phone. But a table becomes whole by waiting out the longest record, and a box takes none for longer than a lease.
 So that number needs a store of its own, with its own handover and repair.
