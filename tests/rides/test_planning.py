@@ -221,6 +221,17 @@ async def test_a_hole_between_two_segments_is_guessed(box):
     assert (await client.trip(ids[:1] * 3, "08:30", **OWN)).off_map_m
 
 
+async def test_so_is_one_beside_a_road_that_the_map_lacks(box):
+    ids, unknown = segments(ZIGZAG), 987_654
+    whole, lacking, holed = [
+        await box[1].trip(one, "08:30", **OWN)
+        for one in (ids, [*ids[:2], unknown, *ids[3:]], [ids[0], unknown, ids[-1]])
+    ]
+    assert (lacking.off_map, lacking.off_map_m) == ([unknown], 0)
+    assert holed.off_map == [unknown] and holed.off_map_m > 500
+    assert holed.seconds == pytest.approx(whole.seconds, rel=0.35)
+
+
 async def test_a_time_to_leave_in_the_second_pass_of_autumns_hour_has_its_offset(box):
     trip = await box[1].trip(segments(ZIGZAG), arrive_by="2027-10-31T03:01", **OWN)
     assert (trip.leave_at.hour, trip.leave_at.utcoffset()) == (2, dt.timedelta(hours=1))

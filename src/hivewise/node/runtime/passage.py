@@ -1,6 +1,6 @@
 """An app's route as roads of the network's present map, and the way back to the app's own legs."""
 
-from itertools import groupby
+from itertools import groupby, pairwise
 from math import fsum
 from typing import Final, NamedTuple, Self, get_args
 
@@ -63,8 +63,14 @@ class Passage:
     def over(cls, ids: AppIds, route: list[int]) -> Self:
         """Where a road does not begin at the end of the one before, the way between is guessed."""
         passage = cls(ids, route)
-        roads, firsts = passage._as_mapped(), {parts[0][0] for parts in passage._parts} - {0}
-        passage._add_off_map(fsum([_hole_m(ids.city, roads[n - 1], roads[n]) for n in firsts]))
+        roads, firsts = passage._as_mapped(), {parts[0][0] for parts in passage._parts}
+        known = [place for place, road in enumerate(roads) if road.segment < _NO_ROAD]
+        holes = [
+            _hole_m(ids.city, roads[one], roads[other], roads[one + 1 : other])
+            for one, other in pairwise(known)
+            if other in firsts or other > one + 1
+        ]
+        passage._add_off_map(fsum(holes))
         return passage
 
     @classmethod
@@ -160,17 +166,19 @@ class Passage:
         )
 
 
-def _hole_m(city: CityMap, road: Segment, onward: Segment) -> float:
-    """How far it may be from the end of one to the start of the other, or 0 if they meet."""
-    if road.to_node == onward.from_node or max(road.segment, onward.segment) >= _NO_ROAD:
+def _hole_m(city: CityMap, road: Segment, onward: Segment, stand_ins: list[Segment]) -> float:
+    """How far it may be from the end of one to the start of the other, beyond any roads between."""
+    if road.to_node == onward.from_node:
         return 0.0
+    bridged_m = fsum([one.length_m for one in stand_ins])
     if city.lines:
         end, start = city.lines[road.segment].points()[-1], city.lines[onward.segment].points()[0]
-        metres = between_m(end, start)
+        metres = between_m(end, start) - bridged_m
         return _DETOUR * metres if metres > TOUCHING_M else 0.0
     # A CSV has only their midpoints, so this is the least that it can be.
     metres = city.distance_m(road, onward.x, onward.y) - (road.length_m + onward.length_m) / 2
-    return max(_DETOUR * metres, TOUCHING_M)
+    least_m = _DETOUR * (metres - bridged_m)
+    return least_m if least_m > TOUCHING_M else 0.0 if stand_ins else TOUCHING_M
 
 
 def _stand_in(road: Segment, share: float, leg: int) -> Segment:
