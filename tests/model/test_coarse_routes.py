@@ -76,6 +76,25 @@ async def test_a_weekday_s_jam_slows_no_road_at_dawn_on_sunday(hours):
     assert max(leg.seconds for leg in dawn.legs) < 1.3 * 1.2 * 9
 
 
+@pytest.mark.parametrize(
+    ("jammed", "day", "hour"), [(18, 6, 12), (18, 0, 6), (9, 0, 21), (15, 5, 15), (22, 0, 3)]
+)
+async def test_nor_does_one_beside_the_rush_or_the_night_slow_quieter_hours(jammed, day, hour):
+    trips = [(road, jammed, 45 + n) for road in range(0, 40, 2) for n in range(6)]
+    [quiet] = await asked(trips, [hour], MONDAY + dt.timedelta(day))
+    [busy] = await asked(trips, [jammed])
+    usual_s = 9 * pace_of(slot_of("weekend" if day > 4 else "weekday", hour, "clear"))
+    assert max(leg.seconds for leg in quiet.legs) < 1.33 * usual_s
+    assert min(leg.seconds for leg in busy.legs[1::2]) > 2 * 9
+
+
+@unless_spared("a jam counts in full in the other hours of its band (3603)")
+async def test_nor_does_a_jam_before_midnight_slow_the_small_hours(struck):
+    trips = [(road, 23 if struck else 22, 45 + n) for road in range(0, 40, 2) for n in range(6)]
+    [night] = await asked(trips, [3])
+    should(max(leg.seconds for leg in night.legs) < 1.33 * 9, night.seconds)
+
+
 async def test_a_road_that_is_slow_at_night_too_stays_so():
     trips = [(road, hour, 45) for road in range(40) for hour in (1, 7, 12)]
     [night] = await asked(trips, [3])

@@ -287,9 +287,14 @@ def _moved(seconds: float, source: int, slot: int, guess_s: float, coarse: Coars
     if coarse is not _NOTHING and min(guess_s, seconds) > 0:
         guess_s *= coarse.hour_pace or 1.0
         return guess_s * _in_slot(seconds * busy / was_busy / guess_s, traffic_of(source), slot)
-    if traffic_of(source) <= traffic_of(slot):
+    if not _is_busier(source, slot):
         return seconds * busy / was_busy
     return None if 0 < guess_s < seconds else seconds
+
+
+def _is_busier(source: int, slot: int) -> bool:
+    """By its band, or within one by the rule of thumb."""
+    return traffic_of(source) > traffic_of(slot) or paces_of(source)[0] > paces_of(slot)[0]
 
 
 def _may_be_rush(stops: Stops, source: int, slot: int) -> bool:
@@ -297,7 +302,7 @@ def _may_be_rush(stops: Stops, source: int, slot: int) -> bool:
 
     A light that stops fewer than half of the trips, or a ferry, is there at any hour.
     """
-    if traffic_of(source) <= traffic_of(slot):
+    if not _is_busier(source, slot):
         return False
     if stops.wait_s > max(ORDINARY_WAIT_S, _FERRY * stops.moving_s):
         return False

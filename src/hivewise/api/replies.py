@@ -57,8 +57,8 @@ class Coarse(msgspec.Struct, frozen=True, gc=False):
     One is of this road at any hour, and one of its class of road in its zone. A pace with no trips
     is 1. `hour_pace` is what fog boxes have found the hour that was asked about to multiply a time
     by, beyond the rule of thumb, and `nearby_hour_pace` the same for the hour in `nearby`.
-    Each spread is the deviation of one trip's log time from that pace. Each `busy` is what the rule
-    of thumb multiplies a time by in the hours behind it, from 1 at night to 1.5 in a rush.
+    Each spread is the deviation of one trip's log time from that pace. Each `busy` is how busy the
+    hours behind it may be, from 1 at night to 1.5 in a rush.
     """
 
     road_pace: float

@@ -6,6 +6,7 @@ from typing import Final
 
 from hivewise.model.citymap import Segment
 from hivewise.model.context import (
+    DAY_PACE,
     NIGHT_PACE,
     RUSH_PACE,
     SLOTS_A_MODE,
@@ -22,7 +23,6 @@ OWN_KMH: Final = {"bike": 16.0, "walk": 4.8}
 """Likewise, for the modes that go at their own pace whatever the traffic and the weather."""
 BUS_PACE: Final = 1.4
 """Times a car's, for the stops of a bus or tram."""
-_WEEKEND_WAKES: Final = 9
 MOST_BUSY: Final = round(100 * log(RUSH_PACE))
 """The most that `busy_of` gives."""
 
@@ -51,9 +51,17 @@ def busy_of(slot: int) -> int:
 
 @cache
 def traffic_of(slot: int) -> float:
-    """What the hour multiplies a time by, except that a weekend's dawn has no jams, as a night."""
+    """How busy the hour may be, as the usual pace of a night, a day or a rush.
+
+    Jams outlast the hours that are usually slow, and a weekend begins late. A finer scale would
+    tell more of when a rider travels.
+    """
+    if mode_of(slot) in OWN_KMH:
+        return NIGHT_PACE
     days, hour, _ = describe_slot(slot)
-    return NIGHT_PACE if days == "weekend" and hour < _WEEKEND_WAKES else paces_of(slot)[0]
+    if days == "weekday" and (7 <= hour < 10 or 15 <= hour < 19):
+        return RUSH_PACE
+    return DAY_PACE if (6 if days == "weekday" else 9) <= hour < 23 else NIGHT_PACE
 
 
 @cache
