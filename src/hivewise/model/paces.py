@@ -61,7 +61,7 @@ def traffic_of(slot: int) -> float:
     days, hour, _ = describe_slot(slot)
     if days == "weekday" and (7 <= hour < 10 or 15 <= hour < 19):
         return RUSH_PACE
-    return DAY_PACE if (6 if days == "weekday" else 9) <= hour < 23 else NIGHT_PACE
+    return DAY_PACE if (6 if days == "weekday" else 9) <= hour < 22 else NIGHT_PACE
 
 
 @cache
