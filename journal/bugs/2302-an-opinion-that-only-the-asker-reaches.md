@@ -17,4 +17,4 @@ The fresh schedules 961364 and 961499 (`--most-boxes 20`) and 965169 and 965189 
 
 No proof is possible. The asker reaches that expert, so it can tell this run from one in which the expert is dead. No promise is broken either, since none says whom a consensus must pool, and the reply counts its experts truly. The judge gives a warning.
 
-**Test.** That schedule, in `tests/known/schedules.toml`.
+**Test.** 961364, in `tests/known/test_fresh_schedules.py`, is expected to fail. 21556 now passes by the luck of its draws.

@@ -1033,3 +1033,20 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [3511](3511-a-phone-rests-on-a-volunteer-that-has-just-retired.md) | A phone rests with a volunteer that has just retired as its entry | fixed |
 | [3512](3512-a-woken-phone-asks-by-a-dead-link.md) | A phone that wakes sends its question by a link that it has just found dead | fixed |
 | [3513](3513-the-embedded-wheel-lacks-a-module.md) | The embedded wheel lacks a module of the links | fixed |
+| [3560](3560-files-of-090-are-doubled.md) | Files that 0.9.0 had fed were stored again after the upgrade | fixed |
+| [3561](3561-service-back-on-090-refuses.md) | A service that had been back on 0.9.0 refused reinstalls for good | fixed |
+| [3562](3562-refill-from-090-refuses.md) | A copy that refilled from one of 0.9.0 refused reinstalls for good | fixed |
+| [3563](3563-csv-phone-loses-newer-roads.md) | After a new register, one closed road kept a phone with a CSV from naming newer roads | fixed |
+| [3564](3564-rest-in-two-rows.md) | A rest that is written as two rows was stored as travel time | fixed |
+| [3565](3565-frozen-tracker-is-stored.md) | A frozen tracker was stored as a long wait and a dash | fixed |
+| [3566](3566-evening-jam-at-sunday-dawn.md) | An evening's jam was exported for dawn on Sunday | fixed |
+| [3567](3567-facing-stops-on-one-pass.md) | Two stops that face each other were put on the same side of a turn | fixed |
+| [3568](3568-csv-with-a-split-road.md) | After a new register, a phone whose CSV has a road that was split names no newer road | open |
+| [3580](3580-erased-places-outlast-a-kill.md) | Erased places stayed on the disk of an app that is killed after each `sync` | fixed |
+| [3581](3581-short-runs-start-over-after-a-loss.md) | After `ca lost`, each short run began a phone's deposit again | fixed |
+| [3582](3582-short-runs-with-wiped-keepers.md) | While wiped keepers wait for the operator, short runs of a phone are never done | open |
+| [3583](3583-turning-riders-outvote-a-doubt.md) | Riders who always turn outvoted the doubt of one who goes straight on | fixed |
+| [3600](3600-evening-jam-all-day.md) | A jam beside the rush was given to every hour of the day | fixed |
+| [3601](3601-hole-beside-unknown-road.md) | A hole beside a road that the map lacks was left out | fixed |
+| [3602](3602-busy-band-not-documented.md) | The privacy page did not say what `busy` tells | fixed |
+| [3603](3603-jam-counts-throughout-its-band.md) | A jam counts in full in the other hours of its band | open |

@@ -85,3 +85,8 @@ def test_two_boxes_that_were_added_in_a_cut_meet_through_a_seed_phone():
 @known_issue("3021, a box is retired while one is away and the other two are blocked")
 def test_receipts_do_not_wait_for_a_box_that_left_before_a_retiring():
     should_not_show(with_sickness(drawn(965133)), "late_receipt")
+
+
+@known_issue("2302, the asker reaches a live box that the keeper does not")
+def test_a_consensus_has_a_live_box_that_only_the_asker_reaches():
+    should_not_show(drawn(961364), "unpooled_offer")
