@@ -160,6 +160,15 @@ def test_times_in_whole_minutes_get_their_seconds_back(every_s, late_s, order):
     assert seconds == pytest.approx([None, 30, 30, 100, 30, 30, None], abs=2)
 
 
+@pytest.mark.parametrize("rest_s", [600, 3600, 7200])
+def test_also_if_the_recorder_is_left_on_after_the_ride(rest_s):
+    fixes = with_a_queue(5)
+    last = fixes[-1]
+    fixes += [replace(last, time=last.time + dt.timedelta(seconds=s)) for s in range(5, rest_s, 5)]
+    seconds = matched(in_minutes(fixes))[1]
+    assert seconds[1:6] == pytest.approx([30, 30, 100, 30, 30], abs=2)
+
+
 @pytest.mark.parametrize("flaw", ["pause", "uneven", "shuffled", "short"])
 def test_or_are_refused_if_their_count_cannot_tell_them(flaw):
     fixes = with_a_queue(25 if flaw == "uneven" else 1)

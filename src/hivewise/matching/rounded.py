@@ -47,7 +47,9 @@ def with_seconds(fixes: Sequence[Timed]) -> list[Timed]:
         return fixes
     minutes = [list(some) for _, some in groupby(fixes, itemgetter(0))]
     moving = sum([_apart_m(some[0], some[-1]) > _MOVED_M for some in minutes])
-    if moving <= _SELDOM * len(minutes):  # a fix a minute, of which the first is the truest
+    # Minutes at rest look alike whatever the recorder, so they tell nothing.
+    travelled = sum([_apart_m(one[0], later[0]) > _MOVED_M for one, later in pairwise(minutes)])
+    if moving <= _SELDOM * travelled:  # a fix a minute, of which the first is the truest
         return [some[0] for some in minutes]
     minutes = min(minutes, [some[::-1] for some in minutes], key=_seams_m)  # newest may be first
     counts = [len(some) for some in minutes]
