@@ -11,6 +11,8 @@ from hivewise.api.replies import Reply
 
 FEW: Final = 128
 """A call with no more questions needs no turn."""
+AT_ONCE: Final = 5000
+"""Nor does one that leaves the client with no more than this many, asked or waiting."""
 HOLD_S: Final = 50e-6
 """For each question. A turn ends then, so that a call with a slow reply holds up no other."""
 
@@ -30,13 +32,23 @@ class Turns:
 
     def __init__(self) -> None:
         self._lock = asyncio.Lock()
+        self._questions = 0
 
     async def take(
         self, count: int, by: float, ask: Callable[[], Awaitable[list[Reply]]]
     ) -> list[Reply]:
         """If others keep it waiting past `by`, its questions are refused as `busy`."""
-        if count <= FEW:
-            return await ask()
+        self._questions += count
+        try:
+            if count <= FEW or self._questions <= AT_ONCE:
+                return await ask()
+            return await self._in_turn(count, by, ask)
+        finally:
+            self._questions -= count
+
+    async def _in_turn(
+        self, count: int, by: float, ask: Callable[[], Awaitable[list[Reply]]]
+    ) -> list[Reply]:
         try:
             async with asyncio.timeout(by - monotonic()):
                 await self._lock.acquire()
