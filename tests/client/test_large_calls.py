@@ -42,6 +42,22 @@ async def test_large_calls_wait_for_a_turn_but_not_for_a_slow_reply(monkeypatch,
     assert reasons == [{"unknown"}] * (1 + asked) + [{"busy"}] * (3 - asked)
 
 
+@pytest.mark.parametrize(("count", "asked"), [(6, 6), (8, 8), (9, 1), (48, 1)])
+async def test_turns_are_short_unless_the_client_is_crowded(monkeypatch, count, asked):
+    monkeypatch.setattr(turns, "HOLD_S", 1000)
+    monkeypatch.setattr(turns, "SHORT_SHARE", 0)
+    node = Node(client := Client("http://127.0.0.1:1", "token"))
+    for _ in range(2):  # calls that have ended crowd it no more
+        node.calls, node.replies = 0, asyncio.Event()
+        asks = [client.ask_many(MANY, deadline_ms=5000) for _ in range(count)]
+        calls = asyncio.gather(*asks)
+        for _ in range(100):
+            await asyncio.sleep(0)
+        assert node.calls == asked
+        node.replies.set()
+        await calls
+
+
 @pytest.mark.real_clock
 def test_the_wait_for_a_blocking_clients_thread_counts_toward_the_deadline(monkeypatch):
     waits = []

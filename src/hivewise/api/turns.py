@@ -11,10 +11,12 @@ from hivewise.api.replies import Reply
 
 FEW: Final = 128
 """A call with no more questions needs no turn."""
-AT_ONCE: Final = 5000
-"""Nor does one that leaves the client with no more than this many, asked or waiting."""
 HOLD_S: Final = 50e-6
 """For each question. A turn ends then, so that a call with a slow reply holds up no other."""
+UNCROWDED: Final = 8000
+"""A client with no more questions in large calls, asked or waiting, can take them all on."""
+SHORT_SHARE: Final = 0.3
+"""Its turns end after this share of their time, so that all begin before any is refused."""
 
 queued_at: Final[ContextVar[float | None]] = ContextVar("queued_at", default=None)
 """When another thread made the call that this task runs."""
@@ -38,10 +40,10 @@ class Turns:
         self, count: int, by: float, ask: Callable[[], Awaitable[list[Reply]]]
     ) -> list[Reply]:
         """If others keep it waiting past `by`, its questions are refused as `busy`."""
+        if count <= FEW:
+            return await ask()
         self._questions += count
         try:
-            if count <= FEW or self._questions <= AT_ONCE:
-                return await ask()
             return await self._in_turn(count, by, ask)
         finally:
             self._questions -= count
@@ -62,9 +64,15 @@ class Turns:
                 holds = False
                 self._lock.release()
 
-        timer = asyncio.get_running_loop().call_later(count * HOLD_S, pass_on)
+        def pass_on_if_uncrowded() -> None:
+            if self._questions <= UNCROWDED:
+                pass_on()
+
+        later, hold_s = asyncio.get_running_loop().call_later, count * HOLD_S
+        timers = later(SHORT_SHARE * hold_s, pass_on_if_uncrowded), later(hold_s, pass_on)
         try:
             return await ask()
         finally:
-            timer.cancel()
+            for timer in timers:
+                timer.cancel()
             pass_on()
