@@ -478,4 +478,7 @@ Someone who wrote none of them read every test, checker, mutation and model that
 | `keepers/full_disk_drops_a_closure`, ported | As strict. The original can no longer fill the disk. The port fails on 0.9.0 by the lost closure, and passes now. |
 | `operator/ca_lost_does_not_start_a_phone_networks_first_boxes`, ported | Not the same test. The original still sets up and still fails, since the fix added a step to the guide. The port takes that step, and is stricter after it: the boxes must name it, and the labels must end. It passes now, and fails on 0.9.0 because no box names the step. |
 | A gzip log that is cut short | Its case is gone, with the behaviour: it no longer gives its first rows. A new test shows that no wrong bit gives a false row. |
+| The test of wrong bits in gzip files | Another reader found that it was made stricter, and that a test of a cut file was added. |
+| The two changes to `sim/test_copies.py` | Both are as strict on the product, by another reader. |
+| `enrol/files_of_090_again_are_doubled`, ported | As strict on the new release, by reading. One line differs. The original allows 156 rows, which 0.9.0's own feed passes by one before the new release runs. The port allows the larger of 156 and what that feed stored, so one more row still fails it. With `--control` the first feed is the new release's, and the port no longer bounds that. Neither would notice lost rows. |
 | The rest | As strict or stricter, by reading. They follow new names and interfaces, lose a mark, or had asserted a bug. |

@@ -42,20 +42,15 @@ async def test_large_calls_wait_for_a_turn_but_not_for_a_slow_reply(monkeypatch,
     assert reasons == [{"unknown"}] * (1 + asked) + [{"busy"}] * (3 - asked)
 
 
-@pytest.mark.parametrize(("count", "asked"), [(6, 6), (8, 8), (9, 1), (48, 1)])
-async def test_turns_are_short_unless_the_client_is_crowded(monkeypatch, count, asked):
-    monkeypatch.setattr(turns, "HOLD_S", 1000)
-    monkeypatch.setattr(turns, "SHORT_SHARE", 0)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3641")
+async def test_a_client_that_only_waits_for_replies_refuses_no_large_call():
     node = Node(client := Client("http://127.0.0.1:1", "token"))
-    for _ in range(2):  # calls that have ended crowd it no more
-        node.calls, node.replies = 0, asyncio.Event()
-        asks = [client.ask_many(MANY, deadline_ms=5000) for _ in range(count)]
-        calls = asyncio.gather(*asks)
-        for _ in range(100):
-            await asyncio.sleep(0)
-        assert node.calls == asked
-        node.replies.set()
-        await calls
+    calls = [asyncio.create_task(client.ask_many(MANY)) for _ in range(8)]
+    while node.calls + sum(call.done() for call in calls) < len(calls):
+        await asyncio.sleep(0.001)
+    node.replies.set()
+    await asyncio.gather(*calls)
+    assert node.calls == len(calls)
 
 
 @pytest.mark.real_clock

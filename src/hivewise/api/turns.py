@@ -13,10 +13,6 @@ FEW: Final = 128
 """A call with no more questions needs no turn."""
 HOLD_S: Final = 50e-6
 """For each question. A turn ends then, so that a call with a slow reply holds up no other."""
-UNCROWDED: Final = 8000
-"""A client with no more questions in large calls, asked or waiting, can take them all on."""
-SHORT_SHARE: Final = 0.3
-"""Its turns end after this share of their time, so that all begin before any is refused."""
 
 queued_at: Final[ContextVar[float | None]] = ContextVar("queued_at", default=None)
 """When another thread made the call that this task runs."""
@@ -34,7 +30,6 @@ class Turns:
 
     def __init__(self) -> None:
         self._lock = asyncio.Lock()
-        self._questions = 0
 
     async def take(
         self, count: int, by: float, ask: Callable[[], Awaitable[list[Reply]]]
@@ -42,15 +37,6 @@ class Turns:
         """If others keep it waiting past `by`, its questions are refused as `busy`."""
         if count <= FEW:
             return await ask()
-        self._questions += count
-        try:
-            return await self._in_turn(count, by, ask)
-        finally:
-            self._questions -= count
-
-    async def _in_turn(
-        self, count: int, by: float, ask: Callable[[], Awaitable[list[Reply]]]
-    ) -> list[Reply]:
         try:
             async with asyncio.timeout(by - monotonic()):
                 await self._lock.acquire()
@@ -64,15 +50,9 @@ class Turns:
                 holds = False
                 self._lock.release()
 
-        def pass_on_if_uncrowded() -> None:
-            if self._questions <= UNCROWDED:
-                pass_on()
-
-        later, hold_s = asyncio.get_running_loop().call_later, count * HOLD_S
-        timers = later(SHORT_SHARE * hold_s, pass_on_if_uncrowded), later(hold_s, pass_on)
+        timer = asyncio.get_running_loop().call_later(count * HOLD_S, pass_on)
         try:
             return await ask()
         finally:
-            for timer in timers:
-                timer.cancel()
+            timer.cancel()
             pass_on()
