@@ -23,7 +23,7 @@ from hivewise.node.store.sqlite.database import FILE_NAME, StoreUnwritable
 from hivewise.node.store.sqlite.spare_journal import SpareJournal
 from tests.known.issues import known_issue, should
 from tests.store.test_erased_turns import stored_exits, turns_into
-from tests.store.test_rows_like_erased_ones import UTC, keep_untagged, row, two_way_grid
+from tests.store.test_rows_like_erased_ones import BERLIN, UTC, keep_untagged, row, two_way_grid
 from tests.store.trips import MORNING, TODAY, anew, erase, replace_store, settled, shown, trip
 
 
@@ -196,6 +196,31 @@ def test_another_export_of_an_erased_ride_is_left_out(start, is_box, filters):
     start(is_box=is_box).add([ride("first")])
     erase(start(is_box=is_box), **filters)
     assert start(is_box=is_box).add([ride("rounded", 0.4, -0.3)])[0][0].erased == [0, 1, 2, 3]
+
+
+def timed_by(zone, legs):
+    return [replace(leg, time=leg.time.replace(tzinfo=zone)) for leg in legs]
+
+
+@pytest.mark.parametrize("is_box", [False, True])
+@pytest.mark.parametrize(("first", "then"), [(BERLIN, None), (None, BERLIN)], ids=str)
+def test_an_erased_ride_is_known_by_its_true_time_with_or_without_an_offset(
+    start, is_box, first, then
+):
+    (store := start(is_box=is_box, zone=BERLIN)).add([timed_by(first, ride("first"))])
+    erase(store, journeys=["first"])
+    assert store.add([timed_by(then, ride("rounded", 0.4, -0.3))])[0][0].erased == [0, 1, 2, 3]
+    offset_s = BERLIN.utcoffset(MORNING).total_seconds()
+    for late_s in -offset_s, offset_s:
+        assert store.add([timed_by(then, ride(f"other {late_s}", late_s))])[0][0].stored == 4
+
+
+@pytest.mark.parametrize("is_box", [False, True])
+def test_an_erased_ride_is_known_in_any_weather(start, is_box):
+    (store := start(is_box=is_box)).add([ride("first")])
+    erase(store, journeys=["first"])
+    export = [replace(leg, weather="clear") for leg in ride("rounded", 0.4, -0.3)]
+    assert store.add([export])[0][0].erased == [0, 1, 2, 3]
 
 
 @known_issue("for a week after an erase of everything, only the same export is known (3420)")

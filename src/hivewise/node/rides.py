@@ -103,7 +103,7 @@ async def store_ride(device: Device, ride: Recording) -> Ride:
         if ride.with_erased:
             new = [replace(leg, if_erased="store", map_told=True) for leg in new]
         else:
-            trace = [*digests.keyed, digests.journeys[-1]], ride.weather, ride.mode
+            trace = [*digests.keyed, digests.journeys[-1]], ride.mode
             if not stored and await archive.call(partial(store.was_erased, *trace)):
                 new, erased = [], {leg.time for leg in new}
         if sent := sorted(new + again, key=known.entered_s):

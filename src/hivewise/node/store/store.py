@@ -25,7 +25,6 @@ from hivewise.model.context import (
     SLOTS,
     Context,
     Mode,
-    Weather,
     context_of,
     slot_distance,
     slots_like,
@@ -336,9 +335,9 @@ class Store:
     def fed_ids(self, stems: Sequence[str]) -> list[str]:
         return self._stored.table.fed_ids(stems)
 
-    def was_erased(self, traces: Sequence[str], weather: Weather, mode: Mode | None) -> bool:
+    def was_erased(self, traces: Sequence[str], mode: Mode | None) -> bool:
         """Whether a ride with one of these digests was, as a whole."""
-        return self._stored.erased_rows.has_ride(traces, weather, mode)
+        return self._stored.erased_rows.has_ride(traces, mode)
 
     def legs_of_rides_around(self, first: datetime, last: datetime) -> list[StoredLeg]:
         """From a day before to a day after, since a row may have another offset."""

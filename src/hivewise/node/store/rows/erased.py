@@ -14,6 +14,7 @@ Up to release 0.9.0 there was no tag, and each label was hashed with each name.
 Another map or another export cuts a ride into other legs. Nobody is on two rides at once, so on a
 phone a leg also leaves a hash of each few seconds that it took. A box may have a fleet's rides, so
 there those have the journey's name in them, and one more has the leg's road, start and end.
+Neither has the weather, which a trace does not tell.
 Another map may also time more of it, so a ride that is erased whole leaves a hash of its digest.
 
 An erase of everything removes those, but an app may still retry what it once sent. So a second
@@ -37,7 +38,7 @@ from typing import Final, TypeAlias
 from msgspec.structs import replace
 
 from hivewise.model.citymap import CityMap, Segment, junctions
-from hivewise.model.context import MODES, Mode, Weather
+from hivewise.model.context import MODES, WEATHERS, Mode, Weather
 from hivewise.model.history import day_of
 from hivewise.model.observation import Observation
 from hivewise.node.store.rows.duplicates import Arrival, is_of_file, whole_id
@@ -140,11 +141,11 @@ class ErasedRows:
             form, row, frame = trip.form(), roads.row(trip.road), roads.last.frame
             if is_of_ride(trip):
                 whose, mode = trip.journey if self._is_box else None, trip.mode
-                moments = {*range(_moment(trip, 0) + 1, _moment(trip, 1)), _moment(trip, 0.5)}
-                marks += [self._of_ride(whose, n, trip, mode) for n in moments]
-                starts.add(self._of_ride(whose, _moment(trip, 0), trip, mode))
-                ends.add(self._of_ride(whose, _moment(trip, 1), trip, mode))
-                marks += self._of_pass(trip, row, (0,), [mode]) if self._is_box else ()
+                moments = {*range(_moment(form, 0) + 1, _moment(form, 1)), _moment(form, 0.5)}
+                marks += [self._of_ride(whose, n, form, mode) for n in moments]
+                starts.add(self._of_ride(whose, _moment(form, 0), form, mode))
+                ends.add(self._of_ride(whose, _moment(form, 1), form, mode))
+                marks += self._of_pass(trip, row, form, (0,), [mode]) if self._is_box else ()
             flip = _APPS_ONLY * (apps_only and not is_of_ride(trip))
             places = _places(trip, row) + _spots(row, frame, (0,))
             if row and row.described and row.described.seen.line is None:
@@ -213,9 +214,7 @@ class ErasedRows:
             ):
                 return True
         if o.journey and is_of_ride(leg := replace(arrival.trip, id=o.id)):
-            middle = _moment(leg, 0.5)
-            tries = [self._of_ride(j, middle, leg, m) for j in (o.journey, None) for m in modes]
-            if any(map(marks.count, tries + self._of_pass(leg, row, _AROUND, modes))):
+            if any(map(marks.count, self._of_leg_sought(leg, row, forms, modes))):
                 return True
             labels, room = [_OF_A_RIDE], []
         near = [
@@ -246,6 +245,16 @@ class ErasedRows:
                     taken[mark] += 1
                     return True
         return False
+
+    def _of_leg_sought(
+        self, leg: Trip, row: Road, forms: list[Form], modes: list[Mode | None]
+    ) -> Iterator[int]:
+        for form in forms:
+            for whose, mode in product((leg.journey, None), modes):
+                yield self._of_ride(whose, _moment(form, 0.5), form, mode)
+            yield from self._of_pass(leg, row, form, _AROUND, modes) if self._is_box else ()
+        for weather, mode in product(range(len(WEATHERS)), modes):  # as up to release 0.9.0
+            yield self._hash(repr((leg.journey, _moment(leg.form(), 0.5), weather, mode)))
 
     def _places_sought(self, arrival: Arrival, row: Road, roads: Roads) -> list[_Place]:
         o, last = arrival.observation, roads.last
@@ -297,9 +306,9 @@ class ErasedRows:
         """Whether it may be a row that left no hash."""
         return o.if_erased != "store" and self.periods.hold(forms, is_of_file(o))
 
-    def has_ride(self, names: Iterable[str], weather: Weather, mode: Mode | None) -> bool:
+    def has_ride(self, names: Iterable[str], mode: Mode | None) -> bool:
         """Whether a trace with one of these digests was erased whole. Raises StoreError."""
-        marks = (self._of_trace(name, weather, one) for name in names for one in _modes(mode))
+        marks = (self._of_trace(*it) for it in product(names, WEATHERS, _modes(mode)))
         return any(self._of_sends.count(mark) or self._of_dated.count(mark) for mark in marks)
 
     def forget_rows(self) -> None:
@@ -332,16 +341,22 @@ class ErasedRows:
     def _of_send(self, label: object, form: Form, mode: object) -> int:
         return self._hash(repr((label, form[1:], mode)))
 
-    def _of_ride(self, journey: str | None, moment: int, leg: Trip, mode: object) -> int:
-        return self._hash(repr((journey, moment, leg.weather, mode)))
+    def _of_ride(self, journey: str | None, moment: int, form: Form, mode: object) -> int:
+        """It says which clock the moment is by, or UTC would pass for the city's time."""
+        return self._hash(repr((journey, form[1], moment, mode)))
 
     def _of_pass(
-        self, leg: Trip, row: Road | None, steps: tuple[int, ...], modes: list[Mode | None]
+        self,
+        leg: Trip,
+        row: Road | None,
+        form: Form,
+        steps: tuple[int, ...],
+        modes: list[Mode | None],
     ) -> list[int]:
         """By its road, and the seconds so many `steps` from those in which it began and ended."""
-        road, start_s = _places(leg, row)[0][0], leg.form()[2] / 1e6
+        road, start_s = _places(leg, row)[0][0], form[2] / 1e6
         ends = ([round(at_s) + step for step in steps] for at_s in (start_s, start_s + leg.seconds))
-        return [self._hash(repr((road, leg.weather, it))) for it in product(*ends, modes)]
+        return [self._hash(repr((road, form[1], it))) for it in product(*ends, modes)]
 
     def _of_trace(self, name: str, weather: Weather, mode: object) -> int:
         return self._hash(repr((name, weather, mode)))
@@ -375,9 +390,9 @@ def _tag(road: Segment, frame: Frame) -> int:
     return int.from_bytes(blake2b(repr(what).encode(), digest_size=TAIL_BITS // 8).digest())
 
 
-def _moment(trip: Trip, share: float) -> int:
+def _moment(form: Form, share: float) -> int:
     """At which that share of its time had passed."""
-    return (trip.form()[2] + int(share * trip.seconds * 1e6)) // _MOMENT_US
+    return (form[2] + int(share * form[4] * 1e6)) // _MOMENT_US
 
 
 def _modes(mode: Mode | None) -> list[Mode | None]:
