@@ -10,9 +10,12 @@ from msgspec.structs import replace
 from hivewise import BadRequest, Fix
 from hivewise.maps.mapfile import write_map
 from hivewise.matching.course import finished
+from hivewise.matching.rides import match_ride
 from hivewise.matching.roads import Roads
 from hivewise.matching.routes import match_line
 from hivewise.model.publishing import Model, as_doubted
+from hivewise.node import rides
+from hivewise.node.store.rider import fingerprints
 from tests.rides.grid import BLOCK_M, START, drive, grid, place, segment
 from tests.rides.test_matching import CITY, EAST, legs_of, matched
 from tests.rides.test_misleading import along, pulling_in, town
@@ -118,6 +121,26 @@ async def test_a_doubted_leg_is_kept_and_erased_but_never_shown_as_timed(town, c
     await client.erase(journeys=journeys[-1:])
     reply, is_labelled = await asked(client)
     assert not is_labelled and reply.seconds == pytest.approx(20, abs=2)
+
+
+@pytest.mark.parametrize("erased_by", ["0.9.0", None])
+async def test_a_ride_of_0_9_0_gains_its_doubted_leg_unless_that_may_be_erased(
+    box, monkeypatch, erased_by
+):
+    def undoubting(*given):
+        return [leg._replace(doubted_s=None) for leg in (yield from match_ride(*given))]
+
+    client, start = box[1], START.replace(year=2024, day=1)
+    fixes = pulling_in(35, 60, start=start)
+    with monkeypatch.context() as old:
+        old.setattr(rides, "match_ride", undoubting)
+        old.setattr(fingerprints, "_BYTES", 5)
+        await client.ride(fixes, "car")
+        if erased_by:
+            await client.ride(drive(EAST, start=start + dt.timedelta(1)), "car")
+            await client.erase(segments=[ROAD])
+    await client.ride(fixes, "car")
+    assert await client.erase(segments=[ROAD]) == (0 if erased_by else 1)
 
 
 @pytest.mark.parametrize("m_s", [1.3, 2, 2.5])

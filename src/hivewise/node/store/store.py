@@ -339,6 +339,10 @@ class Store:
         """Whether a ride with one of these digests was, as a whole."""
         return self._stored.erased_rows.has_ride(traces, mode)
 
+    def has_former_erases(self) -> bool:
+        """By a release that kept no doubted legs, and so left no hash of any."""
+        return self._controls.fingerprints.has_former()
+
     def legs_of_rides_around(self, first: datetime, last: datetime) -> list[StoredLeg]:
         """From a day before to a day after, since a row may have another offset."""
         day = timedelta(days=1) // timedelta.resolution

@@ -50,6 +50,11 @@ class Fingerprints:
             return None
         return lambda content: any(self._of(content, size) in found[size] for size in found)
 
+    def has_former(self) -> bool:
+        """Whether release 0.9.0 or an earlier one left some. Raises StoreError."""
+        with explained(path := self._paths[_FORMER_BYTES]):
+            return path.exists()
+
     def drop(self, first: int = 0) -> None:
         """From that one on. Raises StoreError."""
         for size, path in self._paths.items():
