@@ -75,7 +75,7 @@ class LogEnd(msgspec.Struct, frozen=True, array_like=True):
 
     def outgrows(self, cells: int) -> bool:
         """Whether most of the log is out of date."""
-        return False
+        return self.entries > 2 * cells + _CELLS_A_ROW
 
 
 def read_log(database: Database, end: LogEnd, *, with_cells: bool) -> Changes[Cell | None] | None:
