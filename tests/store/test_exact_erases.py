@@ -19,7 +19,7 @@ from hivewise.node.store.erase import run
 from hivewise.node.store.rider import fingerprints
 from hivewise.node.store.rows.erased import ErasedRows
 from hivewise.node.store.rows.ride_legs import leg_id
-from hivewise.node.store.sqlite.database import FILE_NAME, StoreUnwritable
+from hivewise.node.store.sqlite.database import FILE_NAME, Database, StoreUnwritable
 from hivewise.node.store.sqlite.spare_journal import SpareJournal
 from tests.known.issues import known_issue, should
 from tests.store.test_erased_turns import stored_exits, turns_into
@@ -280,6 +280,22 @@ def test_with_no_room_for_its_hashes_an_erase_ends_and_its_period_is_refused(
     erase(store)
     assert store.add([rows[1:2]])[0][0].erased == [0]
     assert store.add([[row(3, rows[1].time)]])[0][0].stored == 1
+
+
+@known_issue("an erase needs room to write the model's whole cache anew in one commit (3623)")
+def test_an_erase_ends_with_no_room_to_replace_the_whole_cache(start, monkeypatch):
+    def delete_little(self, table, *rest, delete=Database.delete):
+        if table == "cell_log" and not rest:
+            raise StoreUnwritable("the disk is full")
+        return delete(self, table, *rest)
+
+    (store := start()).add([named_rows(200)])
+    with monkeypatch.context() as cramped:
+        cramped.setattr(Database, "delete", delete_little)
+        reply = erase(store, segments=[1])
+        store.tend(TODAY)
+        assert store.count == 200 - reply.erased < 200
+        should(not store.is_erasing, "it waits for room")
 
 
 def test_rows_whose_short_fingerprints_agree_are_told_apart(start, stop, data, monkeypatch):
