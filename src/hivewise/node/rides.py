@@ -106,7 +106,8 @@ async def store_ride(device: Device, ride: Recording) -> Ride:
             trace = [*digests.keyed, digests.journeys[-1]], ride.mode
             if not stored and await archive.call(partial(store.was_erased, *trace)):
                 new, erased = [], {leg.time for leg in new}
-            if stored and await archive.call(store.has_former_erases):
+            is_unsure = bool(stored) and await archive.call(store.has_former_erases)
+            if is_unsure:
                 new = [leg for leg in new if not leg.paused]  # any may lie in what was erased
         if sent := sorted(new + again, key=known.entered_s):
             if (receipt := await device.add(sent, ids)).conflict:
