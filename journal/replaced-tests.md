@@ -482,3 +482,5 @@ Someone who wrote none of them read every test, checker, mutation and model that
 | The two changes to `sim/test_copies.py` | Both are as strict on the product, by another reader. |
 | `enrol/files_of_090_again_are_doubled`, ported | As strict on the new release, by reading. One line differs. The original allows 156 rows, which 0.9.0's own feed passes by one before the new release runs. The port allows the larger of 156 and what that feed stored, so one more row still fails it. With `--control` the first feed is the new release's, and the port no longer bounds that. Neither would notice lost rows. |
 | The rest | As strict or stricter, by reading. They follow new names and interfaces, lose a mark, or had asserted a bug. |
+
+Receipts now wait for former keepers, which hid the mutation "two thirds of the list before will do" among four boxes. Its story gained a case of twelve, which catches it.

@@ -49,7 +49,7 @@ class Origins:
         """None if it may not merge that table."""
         origin, holds = self.rule.joined(own.origin, theirs.origin), own.holds
         if self.rule.are_apart(own.origin, theirs.origin) and not (own.whole and theirs.whole):
-            if not theirs.whole:
+            if not theirs.whole and (holds == DEPOSIT or own.origin.is_fixed):
                 return None
             is_cut = holds == DEPOSIT and self.rule.takes("give way")
             origin, holds = theirs.origin, NOTHING if is_cut else holds

@@ -1029,6 +1029,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [3504](3504-new-register-opens-a-split-road.md) | A new register opens a closed road that had been split | fixed |
 | [3505](3505-an-upgraded-box-is-sure-of-no-notices.md) | Part of the way through the upgrade, a box is sure that no road is closed | fixed |
 | [3506](3506-a-recovered-authority-forgets-revocations.md) | An authority that is recovered by the guide forgets the latest revocations | fixed |
+| [3507](3507-clocks-put-back-strand-a-moving-zone.md) | Clocks that were put back strand a zone that moves | partly fixed |
 | [3510](3510-pleas-miss-the-only-hub-in-reach.md) | A phone with few tickets seldom pleads with the one hub in its reach | fixed |
 | [3511](3511-a-phone-rests-on-a-volunteer-that-has-just-retired.md) | A phone rests with a volunteer that has just retired as its entry | fixed |
 | [3512](3512-a-woken-phone-asks-by-a-dead-link.md) | A phone that wakes sends its question by a link that it has just found dead | fixed |
@@ -1050,3 +1051,9 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [3601](3601-hole-beside-unknown-road.md) | A hole beside a road that the map lacks was left out | fixed |
 | [3602](3602-busy-band-not-documented.md) | The privacy page did not say what `busy` tells | fixed |
 | [3603](3603-jam-counts-throughout-its-band.md) | A jam counts in full in the other hours of its band | open |
+| [3620](3620-a-new-ride-is-taken-for-an-erased-one.md) | A new ride is taken for an erased one, and an erased one returns in local time | fixed |
+| [3621](3621-an-erased-place-returns-as-a-doubted-leg.md) | An erased place returns as a doubted leg | fixed |
+| [3622](3622-an-erased-rainy-ride-returns-as-clear.md) | An erased ride in the rain returns as clear | fixed |
+| [3623](3623-an-erase-stalls-on-a-small-disk.md) | An erase stalls on a disk with no room for the model's cache | open |
+| [3640](3640-whole-minutes-with-a-long-rest.md) | A trace in whole minutes with a long rest is stored with wrong times | fixed |
+| [3641](3641-large-calls-at-once-are-refused-early.md) | A client refuses large calls that it has time for | open |

@@ -80,6 +80,30 @@ def test_every_table_ends_whole_however_long_a_list_comes_before_its_boxes(seed)
     assert answered(town) == set(ROADS)
 
 
+_HAS_FIGURES = known_issue("3507, new keepers have taken deposits under a clock that was put back")
+
+
+@pytest.mark.parametrize("has_figures", [False, pytest.param(True, marks=_HAS_FIGURES)])
+def test_a_zone_that_was_begun_under_a_fast_clock_is_handed_over(has_figures):
+    town, new = with_a_sleeper(1, 1), ["f1", "f2", "f3"]
+    for table in tables_of(town, "f0").all.values():
+        table.origin = table.origin._replace(at=table.origin.at + 3600)
+    sign(town, "f0", lambda contents, number: contents.adding(new, number))
+    town.run(12)
+    town.pause("f0")
+    for box in new:
+        start_late(town, box, town.network.authority.current.number)
+    if has_figures:
+        town.add("dan", "phone", seeds=new, relay=False)
+        town.publish("dan", dict.fromkeys(ROADS, 0.5))
+    town.run(30)
+    town.resume("f0")
+    town.run(30)
+    stuck = [box for box in town.all_boxes if tables_of(town, box).unsure]
+    should(not stuck, f"{stuck} have tables that are not whole")
+    assert answered(town) == set(ROADS)
+
+
 def test_a_doubled_list_is_served_after_a_restart_though_one_new_box_never_starts():
     town = with_a_sleeper(2, 1)
     sign(town, "f0", lambda contents, number: contents.adding(["f2", "f3"], number))

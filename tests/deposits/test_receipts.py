@@ -96,19 +96,23 @@ def test_a_box_that_was_enrolled_but_never_ran_holds_up_no_later_list(seed):
     town.until_receipt("bob")
 
 
-@pytest.mark.parametrize("change", ["retired", "outnumbered"])
-def test_none_is_given_while_boxes_that_have_not_heard_of_a_new_list_can_vouch(seed, change):
-    town = Town(4, seed=seed)
+@pytest.mark.parametrize(
+    ("change", "boxes"),
+    [("retired", 4), ("outnumbered", 4), pytest.param("retired", 12, marks=pytest.mark.long)],
+)
+def test_none_is_given_while_boxes_that_have_not_heard_of_a_new_list_can_vouch(seed, change, boxes):
+    town = Town(boxes, seed=seed)
     town.run(10)
     town.said_for(2, "bob")
-    heal = town.partition("f2", "f3", "cat")
-    for box in ("f2", "f3") if change == "retired" else ():
+    unaware = town.all_boxes[boxes // 2 :]
+    heal = town.partition(*unaware, "cat")
+    for box in unaware if change == "retired" else ():
         town.retire(box, via="f0")
     for n in range(4, 10) if change == "outnumbered" else ():
         town.add_box(f"f{n}")
     town.publish("f0", {SPARE: 0.5})
     assert has_no_receipt(town, "bob") and town.status("f0").shared_s is not None
-    assert town.says("f3") == ("ann", None)
+    assert town.says(unaware[-1]) == ("ann", None)
     heal()
     town.until_receipt("bob")
 

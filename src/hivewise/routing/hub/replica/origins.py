@@ -66,14 +66,17 @@ class Origins:
         proved = table.proved.setdefault(theirs.at, {})
         if not table.standing.is_whole(self._agenda.now):
             proved.update(figures)
-        if is_whole and any(held.has_figures for held in table.all_held()):
+        has_figures = any(held.has_figures for held in table.all_held())
+        if is_whole and has_figures:
             if not more:
                 self._cutting.add(table)
                 self._filing.slices.start(self._give_way(table, theirs, proved))
             return False
-        if is_whole:
+        # One with no past to pass on may only look older, as it does once the clocks are put back.
+        takes_theirs = is_whole or not (has_figures or table.origin.is_fixed)
+        if takes_theirs:
             self._give(table, theirs)
-        return is_whole or not self._past.has_deposits
+        return takes_theirs or not self._past.has_deposits
 
     def _give_way(self, table: Table, origin: Origin, proved: dict[str, int]) -> Iterator[int]:
         """It then fetches again the figures of any later records that the whole table has."""
