@@ -16,6 +16,7 @@ And a box that cannot be sure of being new, as after a day or a renewal, counted
 **What failed.** To count a box with unused credentials as blank at any age. That left no zone stuck, but an independent reader showed that it brings back erased answers, even if it is done only while every box is heard. It was undone, and `tests/deposits/test_reinstalled_boxes.py` keeps the story.
 
 **What is left.** A power cut after the list is settled, and before a zone's new keepers are whole, still strands the zone. Two of the test's 12 seeds show that, and are expected to fail. Seven did in 0.9.0.
+So does schedule 26040, of the new range with growth: five boxes settle a list of seven and restart, and the two new ones start later. It is listed as expected to fail, though that list is otherwise only for lateness and for the cap on one box.
 And a new box that loses power between its first start and its first write looks like one that was wiped. Its credentials show a run, and its disk is empty.
 
 **Test.** `tests/deposits/test_growth_and_loss.py`, and `Pasts` in `spec/`, which now also claims that a zone recovers.

@@ -4,7 +4,7 @@
 
 **Found by:** the random schedules, once they asked whether zones recover
 
-**How it showed.** In 23109 the list grows past 40 boxes during a cut, which gives some zones wholly new keepers. Five of one zone's eight former keepers and six new ones kept their disks, and yet it never became whole. 0.9.0 does the same.
+**How it showed.** In 23109 the list grows past 40 boxes during a cut, which gives some zones wholly new keepers. Five of one zone's eight former keepers and six new ones kept their disks, and yet it never became whole. 0.9.0 does the same. 22099 and 22259 were stuck too, and pass with the fix.
 
 **Cause.** The zone was begun while the hubs' clock was about ten minutes fast. The new keepers dated their empty tables by the right time, and so seemed to have the older [origin](../origins.md). Tables with different origins do not add up unless one is whole, and none was.
 

@@ -166,3 +166,4 @@ The same goes for one keeper, if every packet that carries word to it is lost. H
 A node that misses most packets now [sends each of its own six times](../copies-under-loss.md) while a change waits. In a sweep of heavy loss, 131 late receipts became 8.
 The mend of 21055, above, is shipped too. What is left is a phone that hears nothing for seconds, and the 7.75 s that it takes to pass a keeper over.
 CI's schedules 20159, 20959, 21242, 21369, 21469 and 21518 now pass. Each may owe that in part to new draws.
+21350 fails again on the new draws, and takes one of the freed places.
