@@ -70,7 +70,7 @@ Going by the link's usual round trip, and not its last, broke both limits again.
 
 It also presses a hub that has acknowledged its call, but whose greeting or first view it lacks. Such a link seemed sound, and a phone waited 8 s on it. Asked live and just back from a cut, 2 of 140 seeds were late before that, and none after.
 
-**What is left.** Boxes that all lose most packets do not hear two thirds of each other, as in 21518. 20064 and 20385, in which most boxes do, and 21350 have late receipts on some draws, though not on the present ones.
+**What is left.** Boxes that all lose most packets do not hear two thirds of each other, as in 21518. 20064 and 20385, in which most boxes do, have late receipts on some draws, though not on the present ones.
 In 20064 all three boxes lose 60% for 9.4 s of a change's 10. The keepers' replies to each other and the polls that the phone carries are lost, and the receipts that were traced come 0.1 s and 0.3 s late, just after the burst.
 In 21350 the one box that kept its disk loses 60% for 14 s, just as its two fellows return wiped. Its first handshake with either ends after 9.5 s, and its own receipts come 3 to 4 s late. A box does not press its dials as a phone does. No number of tries makes any row impossible.
 In 20159 a third of 108 boxes lose 60% for 14 s. One of them hands its own record to a giver, whose receipt is sent after 1.9 s, and lost on the last hop. The box takes two givers for silent, and becomes its own.
@@ -166,4 +166,5 @@ The same goes for one keeper, if every packet that carries word to it is lost. H
 A node that misses most packets now [sends each of its own six times](../copies-under-loss.md) while a change waits. In a sweep of heavy loss, 131 late receipts became 8.
 The mend of 21055, above, is shipped too. What is left is a phone that hears nothing for seconds, and the 7.75 s that it takes to pass a keeper over.
 CI's schedules 20159, 20959, 21242, 21369, 21469 and 21518 now pass. Each may owe that in part to new draws.
-21350 fails again on the new draws, and takes one of the freed places.
+21350 fails again on the new draws, and takes one of the freed places. An independent reader traced it. The box's first handshake now takes 14.2 s, handshakes get no copies, and its receipts are about 4.3 s late.
+It fails alike without the copies, the pacing and the wait for former keepers. It passed, on one draw, when the box pressed its dials every 50 ms as a phone does. That is the next thing to build.
